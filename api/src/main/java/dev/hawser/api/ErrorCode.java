@@ -1,0 +1,29 @@
+package dev.hawser.api;
+
+import java.util.List;
+import java.util.Locale;
+
+/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} may have written anything. */
+public enum ErrorCode {
+    BAD_REQUEST(400), BAD_TOKEN(400), UNAUTHENTICATED(401), FORBIDDEN(403), VERSION_CONFLICT(409), ID_CONFLICT(
+            409), TOO_LARGE(413), OVERLOADED(429), UNAVAILABLE(503), BEHIND(503), DISK_FULL(503), OUTCOME_UNKNOWN(504),
+    /** This node does not hold or lead the shard. Clients follow the hint, so callers never see this code. */
+    MISROUTED(503);
+
+    static final List<ErrorCode> ALL = List.of(values());
+
+    private final int httpStatus;
+
+    ErrorCode(int httpStatus) {
+        this.httpStatus = httpStatus;
+    }
+
+    public int httpStatus() {
+        return httpStatus;
+    }
+
+    /** The stable name, such as {@code version_conflict}. */
+    public String code() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

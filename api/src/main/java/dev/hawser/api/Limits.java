@@ -1,0 +1,66 @@
+package dev.hawser.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sizes that a request must keep to. Clients and nodes check them with the same code. */
+public final class Limits {
+    public static final int APPEND_BYTES = 1 << 20;
+    public static final int APPEND_EVENTS = 1000;
+    public static final int NAME_BYTES = 256;
+    public static final int PAGE_EVENTS = 1000;
+    /** A page ends with the entry that takes it past this size. */
+    public static final int PAGE_BYTES = 1 << 20;
+    public static final int TENANT_SHARDS = 256;
+
+    private Limits() {}
+
+    /** Returns why the append is refused, or null if it is within every limit. */
+    public static Reply.@Nullable Failure check(Request.Append append) {
+        List<Event> events = append.events();
+        if (events.isEmpty()) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "an append needs at least one event");
+        }
+        if (events.size() > APPEND_EVENTS) {
+            return Reply.Failure.of(ErrorCode.TOO_LARGE,
+                    "an append holds at most " + APPEND_EVENTS + " events, and this one has " + events.size());
+        }
+        long bytes = 0;
+        String problem = nameProblem("stream name", append.stream());
+        for (int i = 0; i < events.size() && problem == null; i++) {
+            Event event = events.get(i);
+            bytes += event.data().length;
+            problem = nameProblem("event id", event.id());
+            if (problem == null && !event.type().isEmpty()) {
+                problem = nameProblem("event type", event.type());
+            }
+        }
+        if (problem == null && events.size() > 1 && events.stream().map(Event::id).distinct().count() < events.size()) {
+            problem = "two events of this append have the same id";
+        }
+        if (problem != null) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+        }
+        return bytes <= APPEND_BYTES
+                ? null
+                : Reply.Failure.of(ErrorCode.TOO_LARGE,
+                        "an append holds at most " + APPEND_BYTES + " bytes of data, and this one has " + bytes);
+    }
+
+    /** Returns what is wrong with a name or id, or null. */
+    public static @Nullable String nameProblem(String what, String name) {
+        if (name.isEmpty()) {
+            return "the " + what + " is empty";
+        }
+        int bytes = 0;
+        for (int i = 0; i < name.length() && bytes <= NAME_BYTES;) {
+            int point = name.codePointAt(i);
+            if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+                return "the " + what + " is not valid Unicode";
+            }
+            bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
+            i += Character.charCount(point);
+        }
+        return bytes > NAME_BYTES ? "the " + what + " is longer than " + NAME_BYTES + " bytes of UTF-8" : null;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.hawser.api;
+
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/** A node's answer to a {@link Request}. */
+public sealed interface Reply {
+    void write(WireWriter out);
+
+    /** The events are committed; {@code version} is that of the last one. */
+    record Appended(long version, String token, boolean duplicate) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(0).number(version).string(token).bool(duplicate);
+        }
+    }
+
+    /**
+     * Part of a stream.
+     *
+     * @param next the version that the next page starts at, or 0 at the end
+     * @param head the stream's newest version as this replica saw it
+     * @param token makes a later read see at least what this one saw
+     */
+    record Page(List<StoredEvent> events, long next, long head, String token, int servedBy) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(1).list(events, StoredEvent::write).number(next).number(head).string(token).number(servedBy);
+        }
+    }
+
+    /**
+     * Part of one shard's feed. It holds whole appends, so it can exceed the limit by the rest of the last one.
+     *
+     * @param through the index to continue after
+     * @param more whether committed entries follow it
+     */
+    record FeedPage(List<StoredEvent> events, long through, boolean more) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(2).list(events, StoredEvent::write).number(through).bool(more);
+        }
+    }
+
+    /** Where a tenant lives. This never changes. */
+    record Located(ShardRange shards) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            shards.write(out.u8(3));
+        }
+    }
+
+    /** A node that clients may use. Its certificates with a key rank below {@code keyFloor} are retired. */
+    record NodeRoute(int id, String address, long keyFloor) {}
+
+    /** Hints for routing: each shard's members, with the likely leader first. */
+    record Routes(long version, List<NodeRoute> nodes, List<List<Integer>> shards) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(4).number(version)
+                    .list(nodes, (node, to) -> to.number(node.id()).string(node.address()).number(node.keyFloor()))
+                    .list(shards, (members, to) -> to.numbers(members));
+        }
+    }
+
+    /** The outcome of a {@link Request.Call}. */
+    record Result(byte[] body) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(5).bytes(body);
+        }
+    }
+
+    /**
+     * A refusal.
+     *
+     * @param tryNode a node more likely to serve the request, or 0
+     * @param version the stream's version for {@code VERSION_CONFLICT}; the node's routing version for
+     *     {@code MISROUTED}
+     */
+    record Failure(ErrorCode code, String message, int tryNode, long version) implements Reply {
+        public static Failure of(ErrorCode code, String message) {
+            return new Failure(code, message, 0, 0);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.u8(6).u8(code.ordinal()).string(message).number(tryNode).number(version);
+        }
+    }
+
+    static Reply read(WireReader in) {
+        int many = 1 << 20;
+        return switch (in.u8()) {
+            case 0 -> new Appended(in.number(), in.string(), in.bool());
+            case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
+                    in.smallNumber());
+            case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool());
+            case 3 -> new Located(ShardRange.read(in));
+            case 4 -> new Routes(in.number(),
+                    in.list(many, from -> new NodeRoute(from.smallNumber(), from.string(), from.number())),
+                    in.list(many, from -> from.numbers(many)));
+            case 5 -> new Result(in.bytes());
+            case 6 -> new Failure(in.choice(ErrorCode.ALL), in.string(), in.smallNumber(), in.number());
+            default -> throw new MalformedException("unknown reply");
+        };
+    }
+}

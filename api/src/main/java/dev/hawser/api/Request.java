@@ -1,0 +1,96 @@
+package dev.hawser.api;
+
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a client asks of a node. Each request carries its own credential, so one connection can serve many. */
+public sealed interface Request {
+    String key();
+
+    void write(WireWriter out);
+
+    /** Answered by {@link Reply.Appended}, at the shard's leader. */
+    record Append(String key, String tenant, String stream, long expectedVersion, List<Event> events)
+            implements
+                Request {
+        public static final long ANY_VERSION = -1;
+
+        @Override
+        public void write(WireWriter out) {
+            out.u8(0).string(key).string(tenant).string(stream).number(expectedVersion + 1).list(events, Event::write);
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.Page}, at any replica. Without a token the read is linearizable.
+     *
+     * @param from the first version to return; 0 is the start, or the newest event when reading backward
+     */
+    record Read(String key, String tenant, String stream, long from, int limit, boolean backward,
+            @Nullable String token) implements Request {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(1).string(key).string(tenant).string(stream).number(from).number(limit).bool(backward)
+                    .optional(token, (text, to) -> to.string(text));
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.FeedPage}, at any replica: a shard's events after an index.
+     *
+     * @param tenant null for every tenant, which takes a credential for all of them
+     * @param stream null for every stream
+     * @param waitMillis how long to wait for new events when there are none; with 0 the read is linearizable
+     */
+    record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
+            int waitMillis) implements Request {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(2).string(key).optional(tenant, (text, to) -> to.string(text))
+                    .optional(stream, (text, to) -> to.string(text))
+                    .number(shard).number(after).number(limit).number(waitMillis);
+        }
+    }
+
+    /** Answered by {@link Reply.Located}, at any node. */
+    record Locate(String key, String tenant) implements Request {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(3).string(key).string(tenant);
+        }
+    }
+
+    /** Answered by {@link Reply.Routes}, at any node. */
+    record Routes(String key) implements Request {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(4).string(key);
+        }
+    }
+
+    /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
+    record Call(String key, String operation, byte[] body) implements Request {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(5).string(key).string(operation).bytes(body);
+        }
+    }
+
+    static Request read(WireReader in) {
+        return switch (in.u8()) {
+            case 0 -> new Append(in.string(), in.string(), in.string(), in.number() - 1,
+                    in.list(Limits.APPEND_EVENTS, Event::read));
+            case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
+                    in.optional(WireReader::string));
+            case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
+                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber());
+            case 3 -> new Locate(in.string(), in.string());
+            case 4 -> new Routes(in.string());
+            case 5 -> new Call(in.string(), in.string(), in.bytes());
+            default -> throw new MalformedException("unknown request");
+        };
+    }
+}

@@ -1,0 +1,117 @@
+package dev.hawser.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the one encoding used on the wire, on disk and under hashes. Fixed-width numbers are big-endian. */
+public final class WireWriter {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
+    private int size;
+
+    public WireWriter() {
+        this(256);
+    }
+
+    public WireWriter(int capacity) {
+        buffer = new byte[capacity];
+    }
+
+    public WireWriter u8(int value) {
+        reserve(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public WireWriter bool(boolean value) {
+        return u8(value ? 1 : 0);
+    }
+
+    public WireWriter i64(long value) {
+        reserve(Long.BYTES);
+        LONGS.set(buffer, size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** A non-negative number, seven bits a byte, low bits first. */
+    public WireWriter number(long value) {
+        if (value < 0) {
+            throw new IllegalArgumentException("negative number " + value);
+        }
+        reserve(9);
+        long rest = value;
+        for (; rest >= 0x80; rest >>>= 7) {
+            buffer[size++] = (byte) (rest | 0x80);
+        }
+        buffer[size++] = (byte) rest;
+        return this;
+    }
+
+    /** Bytes whose length the reader already knows. */
+    public WireWriter raw(byte[] bytes) {
+        reserve(bytes.length);
+        System.arraycopy(bytes, 0, buffer, size, bytes.length);
+        size += bytes.length;
+        return this;
+    }
+
+    public WireWriter bytes(byte[] bytes) {
+        return number(bytes.length).raw(bytes);
+    }
+
+    public WireWriter string(String text) {
+        return bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public <T> WireWriter list(List<T> items, BiConsumer<T, WireWriter> writeItem) {
+        number(items.size());
+        for (T item : items) {
+            writeItem.accept(item, this);
+        }
+        return this;
+    }
+
+    public WireWriter numbers(List<Integer> numbers) {
+        return list(numbers, (number, out) -> out.number(number));
+    }
+
+    public <T> WireWriter optional(@Nullable T item, BiConsumer<T, WireWriter> writeItem) {
+        bool(item != null);
+        if (item != null) {
+            writeItem.accept(item, this);
+        }
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The backing array, valid up to {@link #size()} and until the next write. */
+    public byte[] array() {
+        return buffer;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    public WireWriter reset() {
+        size = 0;
+        return this;
+    }
+
+    private void reserve(int bytes) {
+        if (size + bytes > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(size + bytes, buffer.length * 2));
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.hawser.protocol.crypto;
+
+import dev.hawser.wire.WireWriter;
+
+/** What a hash is of. Each digest starts with its domain's tag, so one kind of statement never passes for another. */
+public enum Domain {
+    GENESIS("hw1.genesis"), ORIGIN("hw1.origin"), EVENT("hw1.event"), BODY("hw1.body"), CONTROL("hw1.control"), OWNER(
+            "hw1.owner"), ENTRY("hw1.entry"), BRANCH("hw1.branch"), SEAL("hw1.seal"), VOTE("hw1.vote"), CHECKPOINT(
+                    "hw1.checkpoint"), ENROLMENT("hw1.enrolment"), VOUCH("hw1.vouch"), ORDER("hw1.order"), ABSENCE(
+                            "hw1.absence"), CREDENTIAL("hw1.credential"), TOKEN(
+                                    "hw1.token"), STREAM_KEY("hw1.stream"), EVENT_KEY("hw1.id");
+
+    private final String tag;
+
+    Domain(String tag) {
+        this.tag = tag;
+    }
+
+    /** Starts a digest. A thread builds one at a time: compute the hashes that go into it first. */
+    public WireWriter begin() {
+        return Sha256.scratch().string(tag);
+    }
+}

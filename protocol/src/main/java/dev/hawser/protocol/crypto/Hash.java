@@ -1,0 +1,32 @@
+package dev.hawser.protocol.crypto;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.HexFormat;
+
+/** A SHA-256 value. */
+public record Hash(long a, long b, long c, long d) {
+    public static final int BYTES = 32;
+    public static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+    public static Hash read(WireReader in) {
+        return new Hash(in.i64(), in.i64(), in.i64(), in.i64());
+    }
+
+    public static Hash parse(String hex) {
+        return WireReader.whole(HexFormat.of().parseHex(hex), Hash::read);
+    }
+
+    public WireWriter write(WireWriter out) {
+        return out.i64(a).i64(b).i64(c).i64(d);
+    }
+
+    public byte[] toBytes() {
+        return write(new WireWriter(BYTES)).array();
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(toBytes());
+    }
+}

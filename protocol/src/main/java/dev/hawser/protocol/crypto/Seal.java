@@ -1,0 +1,49 @@
+package dev.hawser.protocol.crypto;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * A node's signature on one statement. The node signs the Merkle root of all that it has to say in one flush, across
+ * shards, and each statement keeps its own path to that root.
+ *
+ * @param turns bit {@code i} is set if {@code path[i]} is the left sibling
+ */
+public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> path) {
+    private static final int MAX_DEPTH = 24;
+
+    public int node() {
+        return signer.node();
+    }
+
+    /** The root that this seal's path gives for a statement. */
+    public Hash root(Hash statement) {
+        Hash hash = statement;
+        for (int level = 0; level < path.size(); level++) {
+            hash = (turns >>> level & 1) == 1 ? branch(path.get(level), hash) : branch(hash, path.get(level));
+        }
+        return hash;
+    }
+
+    static Hash branch(Hash left, Hash right) {
+        return Sha256.of(right.write(left.write(Domain.BRANCH.begin())));
+    }
+
+    /** What the key itself signs. */
+    static Hash signedDigest(Hash cluster, Enrolment signer, Hash root) {
+        return Sha256.of(root.write(cluster.write(Domain.SEAL.begin()).number(signer.node()).number(signer.rank())));
+    }
+
+    public void write(WireWriter out) {
+        signer.write(out);
+        out.raw(signature).number(turns).list(path, Hash::write);
+    }
+
+    public static Seal read(WireReader in) {
+        Seal seal = new Seal(Enrolment.read(in), in.raw(SigningKey.SIGNATURE_BYTES), in.smallNumber(),
+                in.list(MAX_DEPTH, Hash::read));
+        WireReader.require(seal.turns >>> seal.path.size() == 0, "turns past the path");
+        return seal;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.hawser.protocol.gate;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SealChecker;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.Membership;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.quorum.Vouch;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a majority signed something. Thread-safe. Each method returns null if the proof holds. */
+public final class Proofs {
+    private final Membership membership;
+    private final SealChecker seals;
+
+    public Proofs(Membership membership) {
+        this.membership = membership;
+        this.seals = new SealChecker(membership.cluster(), membership::authority);
+    }
+
+    public boolean verifies(Seal seal, Hash statement) {
+        return seals.verifies(seal, statement);
+    }
+
+    public boolean isRetired(Seal seal) {
+        return seal.signer().rank() < membership.keyFloor(seal.node());
+    }
+
+    /** A term outlives the keys and members that elected it, so their retirement is judged against the shard's log. */
+    public @Nullable Rejection check(TermProof proof) {
+        Ballot ballot = proof.ballot();
+        List<Seal> signers = proof.votes().stream().map(Vote::seal).toList();
+        Rejection shortfall = checkMajority(ballot.shard(), ballot.electorate().generation(), signers);
+        if (shortfall == null) {
+            shortfall = checkMajority(ballot.shard(), ballot.electorate().next(), signers);
+        }
+        if (shortfall != null) {
+            return shortfall;
+        }
+        for (Vote vote : proof.votes()) {
+            if (!verifies(vote.seal(), ballot.digest(membership.cluster(), vote.voice()))) {
+                return Rejection.BAD_SIGNATURE;
+            }
+        }
+        return null;
+    }
+
+    /** A checkpoint is made on demand, so it must come from the members and keys in force now. */
+    public @Nullable Rejection check(Checkpoint checkpoint) {
+        Claim claim = checkpoint.claim();
+        Rejection shortfall = checkMajority(claim.shard(), claim.generation(), checkpoint.seals());
+        if (shortfall != null) {
+            return shortfall;
+        }
+        if (claim.generation() < membership.settledGeneration(claim.shard())) {
+            return Rejection.NOT_MEMBER;
+        }
+        Hash statement = claim.digest(membership.cluster());
+        for (Seal seal : checkpoint.seals()) {
+            if (isRetired(seal)) {
+                return Rejection.RETIRED_KEY;
+            }
+            if (!verifies(seal, statement)) {
+                return Rejection.BAD_SIGNATURE;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Rejection check(Vouch vouch) {
+        VerifyingKey authority = membership.authority(vouch.authority());
+        if (vouch.authority() < membership.authorityFloor()) {
+            return Rejection.RETIRED_KEY;
+        }
+        return authority != null && authority.signed(vouch.digest(membership.cluster()), vouch.signature())
+                ? null
+                : Rejection.BAD_SIGNATURE;
+    }
+
+    /** Checks only who the signers are, not their signatures. */
+    public @Nullable Rejection checkMajority(int shard, int generation, List<Seal> signers) {
+        List<Integer> voters = membership.voters(shard, generation);
+        if (voters == null) {
+            return Rejection.UNORDERED_ROSTER;
+        }
+        Set<Integer> nodes = signers.stream().map(Seal::node).collect(Collectors.toSet());
+        boolean majority = voters.stream().filter(nodes::contains).count() > voters.size() / 2;
+        return majority && nodes.size() == signers.size() ? null : Rejection.NO_QUORUM;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/** What an entry holds: a tenant's events, or a statement about the shard itself. */
+public sealed interface Body permits Batch, Control {
+    Hash digest();
+
+    /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
+    Id128 owner();
+
+    /** About how many bytes the encoding takes. */
+    int weight();
+
+    void write(WireWriter out);
+
+    static Body read(WireReader in) {
+        return in.bool() ? Control.read(in) : Batch.read(in);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/** One entry of a shard's log. Its hash is never sent or taken on trust: it is computed from the content, here. */
+public final class Entry {
+    private final Header header;
+    private final Position position;
+    private final Body body;
+
+    public Entry(Hash cluster, int shard, long term, long index, Hash previous, Body body) {
+        this.header = new Header(shard, term, index, previous, Header.ownerTag(body.owner(), index), body.digest());
+        this.position = header.position(cluster);
+        this.body = body;
+    }
+
+    public Header header() {
+        return header;
+    }
+
+    public Position position() {
+        return position;
+    }
+
+    public Body body() {
+        return body;
+    }
+
+    public int shard() {
+        return header.shard();
+    }
+
+    public long term() {
+        return position.term();
+    }
+
+    public long index() {
+        return position.index();
+    }
+
+    public Hash hash() {
+        return position.hash();
+    }
+
+    public boolean follows(Position before) {
+        return index() == before.index() + 1 && term() >= before.term() && header.previous().equals(before.hash());
+    }
+
+    public void write(WireWriter out) {
+        body.write(header.previous().write(Shards.write(shard(), out).number(term()).number(index())));
+    }
+
+    public static Entry read(Hash cluster, WireReader in) {
+        Entry entry = new Entry(cluster, Shards.read(in), in.number(), in.number(), Hash.read(in), Body.read(in));
+        WireReader.require(entry.term() >= 1 && entry.index() >= 1, "an entry's term and index count from 1");
+        return entry;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
+ * A run is sent, stored and dropped whole. A {@link Control} entry is always alone in its run.
+ */
+public record Run(List<Entry> entries, Seal seal) {
+    public static final int MAX_ENTRIES = 4096;
+
+    public Entry first() {
+        return entries.getFirst();
+    }
+
+    public Entry last() {
+        return entries.getLast();
+    }
+
+    public int shard() {
+        return first().shard();
+    }
+
+    public Tip tip() {
+        return new Tip(last().header(), seal);
+    }
+
+    public int weight() {
+        int weight = 400;
+        for (Entry entry : entries) {
+            weight += entry.body().weight();
+        }
+        return weight;
+    }
+
+    public void write(WireWriter out) {
+        seal.write(out.list(entries, Entry::write));
+    }
+
+    public static Run read(Hash cluster, WireReader in) {
+        Run run = new Run(in.list(MAX_ENTRIES, from -> Entry.read(cluster, from)), Seal.read(in));
+        WireReader.require(!run.entries.isEmpty(), "empty run");
+        return run;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.hawser.protocol.message;
+
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.quorum.Vouch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one node says to another. Nothing here is believed until the gate has checked it. */
+public sealed interface Message {
+    /** A message between replicas of one shard. */
+    sealed interface ForShard extends Message {
+        int shard();
+    }
+
+    /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
+    record Append(int shard, long term, List<Run> runs) implements ForShard {}
+
+    /** A term's proof, shown to anyone behind. From that term's leader, it also asks where the receiver's log ends. */
+    record ShowTerm(int shard, TermProof proof) implements ForShard {}
+
+    /**
+     * The sender's last synced entry. It counts towards a commit only if that entry is of {@code term}.
+     *
+     * @param resendAfter if not negative, asks the leader for entries: the sender is certain of its log up to here
+     * @param wantsProof asks the leader for a checkpoint
+     * @param echo the id of the {@link Probe} that this answers, or 0
+     */
+    record Ack(int shard, long term, Position synced, Voice voice, long resendAfter, boolean wantsProof, long echo)
+            implements
+                ForShard {}
+
+    /** Asks for an ack now, because a read is waiting. */
+    record Probe(int shard, long id) implements ForShard {}
+
+    /**
+     * Asks for a pre-vote or a vote.
+     *
+     * @param tip with {@code tipTerm}, the evidence for the ballot's last position; null for an empty log
+     * @param preVotes what allows a binding ballot
+     * @param directoryVersion the candidate's, if it is not sure; voters that know more refuse it
+     */
+    record Canvass(int shard, Ballot ballot, @Nullable Tip tip, @Nullable TermProof tipTerm,
+            @Nullable TermProof preVotes, long directoryVersion) implements ForShard {}
+
+    /** Answers a {@link Canvass}. */
+    record Grant(int shard, Ballot ballot, Vote vote) implements ForShard {}
+
+    /** The leader gives up its term, and names who should stand first, or 0. */
+    record Resign(int shard, long term, int successor) implements ForShard {}
+
+    /** Asks for a seal on a claim, to build a checkpoint. */
+    record AskAttest(int shard, Claim claim) implements ForShard {}
+
+    /** Answers an {@link AskAttest}. */
+    record Attest(int shard, Claim claim, Seal seal) implements ForShard {}
+
+    /** A checkpoint for a replica that cannot derive the commit from acks. */
+    record Proven(int shard, Checkpoint checkpoint) implements ForShard {}
+
+    /** Asks for the run that holds a committed entry, because the sender's copy is damaged. */
+    record Fetch(int shard, long index) implements ForShard {}
+
+    /** Answers a {@link Fetch}. */
+    record Copy(int shard, Run run) implements ForShard {}
+
+    /** Asks for directory deltas after a version. */
+    record Pull(long after) implements Message {}
+
+    /** Directory deltas in order. Each is checked as it is applied, against the directory before it. */
+    record Deltas(List<Delta> deltas) implements Message {}
+
+    /** The sender has been vouched for. */
+    record Vouched(Vouch vouch) implements Message {}
+
+    /** A report for the directory's leader, such as a finished move. It carries its own evidence. */
+    record Report(byte[] record) implements Message {}
+}

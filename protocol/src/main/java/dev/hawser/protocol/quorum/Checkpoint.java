@@ -1,0 +1,18 @@
+package dev.hawser.protocol.quorum;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/** A claim sealed by a majority of the generation that it names: the only portable proof of a commit. */
+public record Checkpoint(Claim claim, List<Seal> seals) {
+    public void write(WireWriter out) {
+        claim.write(out).list(seals, Seal::write);
+    }
+
+    public static Checkpoint read(WireReader in) {
+        return new Checkpoint(Claim.read(in), in.list(Shards.MAX_MEMBERS, Seal::read));
+    }
+}

@@ -1,0 +1,36 @@
+package dev.hawser.protocol.quorum;
+
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/**
+ * An operator's signed word about one boot of one node.
+ *
+ * @param acceptLoss false: the disk was not restored. True: go on without what this disk has lost.
+ */
+public record Vouch(int node, long boot, boolean acceptLoss, int authority, byte[] signature) {
+    public static Vouch sign(Hash cluster, int authority, SigningKey key, int node, long boot, boolean acceptLoss) {
+        Hash digest = new Vouch(node, boot, acceptLoss, authority, new byte[0]).digest(cluster);
+        return new Vouch(node, boot, acceptLoss, authority, key.sign(digest));
+    }
+
+    public Hash digest(Hash cluster) {
+        return Sha256.of(writeStatement(cluster.write(Domain.VOUCH.begin())));
+    }
+
+    public void write(WireWriter out) {
+        writeStatement(out).raw(signature);
+    }
+
+    private WireWriter writeStatement(WireWriter out) {
+        return out.number(node).i64(boot).bool(acceptLoss).number(authority);
+    }
+
+    public static Vouch read(WireReader in) {
+        return new Vouch(in.smallNumber(), in.i64(), in.bool(), in.smallNumber(), in.raw(SigningKey.SIGNATURE_BYTES));
+    }
+}

@@ -1,0 +1,101 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Promise;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one node keeps: all its shards in one shared log, and indexes derived from it.
+ *
+ * <p>The event loop is the only writer, and a write never waits for the disk. Writes become durable in order: after a
+ * crash the store holds some prefix of them, which includes all that {@link #synced()} covered. Lookups and reads are
+ * safe from any thread, see writes at once, and never return bytes that fail their check.
+ */
+public interface Store extends AutoCloseable {
+    /** Whether writes can be made durable. */
+    enum Health {
+        OK,
+        /** Space is short. The caller must append no entries; small records still fit. Clears when space returns. */
+        FULL,
+        /** A write or sync failed, or an index is damaged. Nothing more becomes durable until a restart. */
+        FAILED
+    }
+
+    /** An entry's position, and the high half of its owner's id. */
+    record Slot(Position position, long owner) {}
+
+    /** A stream's newest committed version, and the index of its entry. Both are 0 for an empty stream. */
+    record Head(long version, long index) {}
+
+    /**
+     * The replicas found at start, by shard; call it once. If the log was damaged, each promise is blank, and stays so
+     * over restarts until it is saved again.
+     */
+    Map<Integer, SavedReplica> takeRecovered();
+
+    /** Adds a run, first dropping the shard's entries from its first index on. Those are never committed ones. */
+    void append(Run run);
+
+    void save(int shard, Promise promise);
+
+    /** Indexes the shard's entries through {@code index}, the end of a run. It may precede their sync. */
+    void commit(int shard, long index);
+
+    /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
+    void drop(int shard);
+
+    /** Replaces a damaged copy of committed entries. Returns false unless the run's hashes are those indexed. */
+    boolean repair(Run run);
+
+    /** Keeps a record that belongs to no shard, for ever. Notes count from 0. */
+    void addNote(byte[] note);
+
+    /** Starts making all writes so far durable, and returns the ticket that {@link #synced()} will then reach. */
+    long flush();
+
+    /** The highest durable ticket. */
+    long synced();
+
+    /** Bytes written and not yet durable. The caller bounds this. */
+    long backlogBytes();
+
+    Health health();
+
+    /** What is wrong, for an operator; empty when the health is OK. */
+    String trouble();
+
+    /** The slot of an entry, committed or not, or null past the end of the log. Indexes count from 1. */
+    @Nullable
+    Slot slot(int shard, long index);
+
+    /** From committed entries only. */
+    Head head(int shard, Id128 streamKey);
+
+    /** The index of the committed entry that holds a version of a stream, or 0. */
+    long findVersion(int shard, Id128 streamKey, long version);
+
+    /** The index of the committed entry that holds an event id, or 0. An id that is new costs no disk read. */
+    long findEvent(int shard, Id128 eventKey);
+
+    /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
+    @Nullable
+    Entry entry(int shard, long index);
+
+    /** Reads the run that holds an entry, as {@link #entry} does. */
+    @Nullable
+    Run run(int shard, long index);
+
+    /** How many notes there are. If one was found damaged at start, it and all later ones are gone. */
+    int noteCount();
+
+    /** Reads a note, or returns null if it has been damaged since. May wait for the disk. */
+    byte @Nullable [] note(int number);
+
+    @Override
+    void close();
+}
