@@ -1,0 +1,52 @@
+package dev.hawser.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Turns whatever ended a command into one line on standard error and an exit code. */
+final class Errors {
+    record Problem(String code, String error) {}
+
+    private Errors() {}
+
+    static int report(Throwable thrown, Terminal terminal, boolean json) {
+        if (thrown instanceof Terminal.OutputClosed) {
+            return CliException.FAILED;
+        }
+        CliException problem = explain(thrown);
+        String message = Objects.requireNonNullElse(problem.getMessage(), "");
+        terminal.note(json
+                ? Json.write(new Problem(problem.code(), message))
+                : "hawser: " + Terminal.printable(message));
+        if (System.getenv("HAWSER_DEBUG") != null) {
+            thrown.printStackTrace(terminal.err());
+        }
+        return problem.exitCode();
+    }
+
+    private static CliException explain(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        return switch (thrown) {
+            case CliException known -> known;
+            case CompletionException _,ExecutionException _ when cause != null -> explain(cause);
+            case UncheckedIOException _ when cause != null -> explain(cause);
+            case NoSuchFileException file -> CliException.failed(file.getFile() + " does not exist");
+            case AccessDeniedException file -> CliException.failed("no permission to use " + file.getFile());
+            case FileAlreadyExistsException file -> CliException.failed(file.getFile() + " already exists");
+            case NotDirectoryException file -> CliException.failed(file.getFile() + " is not a folder");
+            case InterruptedException _ -> CliException.failed("interrupted");
+            case NullPointerException _,IndexOutOfBoundsException _,ClassCastException _ -> bug(thrown);
+            default -> thrown.getMessage() == null ? bug(thrown) : CliException.failed(thrown.getMessage());
+        };
+    }
+
+    private static CliException bug(Throwable thrown) {
+        return CliException.failed("internal error: " + thrown + " (set HAWSER_DEBUG=1 to see where)");
+    }
+}

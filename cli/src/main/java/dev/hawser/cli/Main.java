@@ -1,0 +1,92 @@
+package dev.hawser.cli;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code hawser} command. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+        System.exit(run(new Terminal(System.in, out, System.err, Terminal.errorsGoToScreen()), args));
+    }
+
+    /** Runs one command in this process, and returns its exit code. */
+    public static int run(InputStream in, OutputStream out, OutputStream err, String... args) {
+        return run(new Terminal(in, out, err, false), args);
+    }
+
+    private static int run(Terminal terminal, String[] args) {
+        boolean json = List.of(args).contains("--json");
+        CommandLine root = tree(terminal, List.of(args))
+                .setOut(new PrintWriter(terminal.out(), false, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
+                .setExpandAtFiles(false) // A tenant or stream may be named "@something".
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((problem, _) -> Errors.report(badUsage(problem), terminal, json))
+                .setExecutionExceptionHandler((problem, _, _) -> Errors.report(problem, terminal, json));
+        int exitCode = root.execute(args);
+        root.getOut().flush();
+        return exitCode;
+    }
+
+    /** Builds only the command that is asked for, if there is one: reflecting over all of them slows every start. */
+    private static CommandLine tree(Terminal terminal, List<String> args) {
+        List<Commands.Route> routes = Commands.all();
+        List<Commands.Route> named = routes.stream()
+                .filter(route -> Collections.indexOfSubList(args, route.words()) == 0).toList();
+        CommandLine root = group("hawser", "A sharded, replicated event log that believes nothing it cannot prove.");
+        root.getCommandSpec().addOption(OptionSpec.builder("--version").versionHelp(true)
+                .description("Print the version.").build())
+                .version("hawser "
+                        + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "dev"))
+                .usageMessage().footer("%nExit codes: 0 done, 1 refused or failed, 2 bad usage, 3 outcome unknown.");
+        for (Commands.Route route : named.isEmpty() ? routes : named) {
+            List<String> words = route.words();
+            CommandLine parent = root;
+            if (words.size() == 2) {
+                String noun = words.getFirst();
+                if (!root.getSubcommands().containsKey(noun)) {
+                    root.addSubcommand(noun, group(noun, Commands.NOUNS.getOrDefault(noun, "")));
+                }
+                parent = Objects.requireNonNull(root.getSubcommands().get(noun));
+            }
+            CommandLine leaf = new CommandLine(route.command());
+            leaf.<HawserCommand>getCommand().attach(terminal);
+            parent.addSubcommand(words.getLast(), leaf);
+        }
+        return root;
+    }
+
+    private static CommandLine group(String name, String description) {
+        CommandSpec spec = CommandSpec.create().name(name)
+                .addOption(OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this help.").build());
+        spec.usageMessage().description(description).width(100);
+        return new CommandLine(spec);
+    }
+
+    private static CliException badUsage(ParameterException problem) {
+        CommandLine command = problem.getCommandLine();
+        String message = Objects.requireNonNullElse(problem.getMessage(), "bad usage");
+        if (problem instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()) {
+            message += "; did you mean " + unmatched.getSuggestions().getFirst() + "?";
+        } else if (!command.getSubcommands().isEmpty()) {
+            message += "; the commands are " + String.join(", ", command.getSubcommands().keySet());
+        }
+        return CliException.usage(message + " (see '" + command.getCommandSpec().qualifiedName() + " --help')");
+    }
+}

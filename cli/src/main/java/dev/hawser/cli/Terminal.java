@@ -1,0 +1,119 @@
+package dev.hawser.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+
+/** A command's three streams. Results go to standard output; progress and errors go to standard error. */
+public final class Terminal {
+    /** The reader of standard output has gone, as {@code head} does. The command ends without a message. */
+    static final class OutputClosed extends RuntimeException {
+    }
+
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final String CLEAR_LINE = "\r\033[K";
+
+    private final InputStream in;
+    private final OutputStream out;
+    private final PrintStream err;
+    private final boolean screen;
+    private boolean progressShown;
+    private long progressShownAt;
+
+    Terminal(InputStream in, OutputStream out, OutputStream err, boolean screen) {
+        this.in = in;
+        this.out = out;
+        this.err = new PrintStream(err, true, StandardCharsets.UTF_8);
+        this.screen = screen;
+    }
+
+    /** Java cannot tell where standard error alone goes, so the launcher says. */
+    static boolean errorsGoToScreen() {
+        return Boolean.getBoolean("hawser.screen");
+    }
+
+    /** Makes users' text safe to show: control characters cannot start a new line or drive the terminal. */
+    public static String printable(String text) {
+        StringBuilder safe = new StringBuilder(text.length());
+        text.codePoints().forEach(point -> {
+            if (Character.isISOControl(point)) {
+                safe.append("\\u%04x".formatted(point));
+            } else {
+                safe.appendCodePoint(point);
+            }
+        });
+        return safe.toString();
+    }
+
+    public InputStream in() {
+        return in;
+    }
+
+    /** Standard output, buffered until {@link #flush()} or the command's end. */
+    public OutputStream out() {
+        return out;
+    }
+
+    PrintStream err() {
+        return err;
+    }
+
+    /** Prints a line at once. */
+    public void println(String line) {
+        printBuffered(line);
+        flush();
+    }
+
+    /** Prints one of many lines. */
+    public synchronized void printBuffered(String line) {
+        clearProgress();
+        try {
+            out.write((line + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw closed(e);
+        }
+    }
+
+    public synchronized void flush() {
+        clearProgress();
+        try {
+            out.flush();
+        } catch (IOException e) {
+            throw closed(e);
+        }
+    }
+
+    /** Prints a line on standard error. */
+    public synchronized void note(String line) {
+        clearProgress();
+        err.println(line);
+    }
+
+    /** Shows how far long work has come, on a line that the next output replaces. Only a terminal shows it. */
+    public synchronized void progress(String line) {
+        long now = System.nanoTime();
+        if (screen && (!progressShown || now - progressShownAt >= PROGRESS_INTERVAL_NANOS)) {
+            // Line wrapping is off meanwhile, because a wrapped line cannot be replaced.
+            err.print(CLEAR_LINE + "\033[?7l" + printable(line) + "\033[?7h");
+            err.flush();
+            progressShown = true;
+            progressShownAt = now;
+        }
+    }
+
+    private void clearProgress() {
+        if (progressShown) {
+            err.print(CLEAR_LINE);
+            err.flush();
+            progressShown = false;
+        }
+    }
+
+    private static RuntimeException closed(IOException problem) {
+        return "Broken pipe".equals(problem.getMessage()) ? new OutputClosed() : new UncheckedIOException(problem);
+    }
+}
