@@ -19,6 +19,7 @@
     <module>node</module>
     <module>cli</module>
     <module>sim</module>
+    <module>dist</module>
   </modules>
 
   <properties>
@@ -74,6 +75,22 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-resources-plugin</artifactId>
+          <version>3.3.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-jar-plugin</artifactId>
+          <version>3.4.2</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.1.4</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
@@ -158,4 +175,41 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The signature library ships one native build for each platform. -->
+    <profile>
+      <id>linux-aarch_64</id>
+      <activation><os><name>linux</name><arch>aarch64</arch></os></activation>
+      <properties><accp.platform>linux-aarch_64</accp.platform></properties>
+    </profile>
+    <profile>
+      <id>osx-aarch_64</id>
+      <activation><os><family>mac</family><arch>aarch64</arch></os></activation>
+      <properties><accp.platform>osx-aarch_64</accp.platform></properties>
+    </profile>
+    <profile>
+      <id>osx-x86_64</id>
+      <activation><os><family>mac</family><arch>x86_64</arch></os></activation>
+      <properties><accp.platform>osx-x86_64</accp.platform></properties>
+    </profile>
+    <!-- What ./hawser builds: no lint and no tests, in a folder that `mvn verify` never takes for its own work. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/quick</directory>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration combine.self="override">
+              <proc>none</proc>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
