@@ -1,0 +1,93 @@
+package dev.hawser.client;
+
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.client.files.SettingsFile;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.TlsKey;
+import dev.hawser.transport.Trust;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that a client needs to reach one cluster.
+ *
+ * @param cluster the cluster's id, in hex
+ * @param seeds client addresses of some nodes
+ * @param roots the authorities whose nodes are trusted
+ * @param certificate opens the client port, and grants nothing
+ * @param key the credential that authorises requests
+ * @param authorities the cluster's root secrets, oldest first; only an admin profile has any
+ */
+public record Profile(String cluster, List<String> seeds, List<X509Certificate> roots, TlsKey certificate, String key,
+        List<AuthoritySecret> authorities) {
+    private static final List<String> NAMES = List.of("cluster", "seeds", "key", "trust", "certificate",
+            "certificate-key", "authority");
+
+    /** One authority epoch's secrets, in an encoding that only admin commands read. */
+    public record AuthoritySecret(byte[] bytes) {}
+
+    public static Profile load(Path path) throws IOException {
+        SettingsFile file = new SettingsFile(path, "profile", NAMES);
+        return new Profile(file.required("cluster", Profile::clusterId), file.required("seeds", Profile::seeds),
+                file.atLeastOne("trust", SettingsFile::certificate),
+                new TlsKey(file.required("certificate-key", value -> Der.privateKey(SettingsFile.decode(value))),
+                        file.atLeastOne("certificate", SettingsFile::certificate)),
+                file.required("key", value -> value),
+                file.all("authority", value -> new AuthoritySecret(SettingsFile.decode(value))));
+    }
+
+    /** Replaces the file in one step, readable only by its owner. */
+    public void save(Path path) throws IOException {
+        PrivateFiles.replace(path, text());
+    }
+
+    /** The file's content, secrets included. */
+    public String text() {
+        List<String> lines = new ArrayList<>(List.of("# A Hawser profile. It holds secrets: keep it private.",
+                "cluster = " + cluster, "seeds = " + String.join(", ", seeds), "key = " + key));
+        roots.forEach(root -> lines.add("trust = " + SettingsFile.encode(root)));
+        certificate.chain().forEach(link -> lines.add("certificate = " + SettingsFile.encode(link)));
+        lines.add("certificate-key = " + SettingsFile.encode(certificate.key().getEncoded()));
+        authorities.forEach(secret -> lines.add("authority = " + SettingsFile.encode(secret.bytes())));
+        return String.join("\n", lines) + "\n";
+    }
+
+    /** A profile to hand out: the same cluster under another credential, without the authority's secrets. */
+    public Profile withKey(String credential) {
+        return new Profile(cluster, seeds, roots, certificate, credential, List.of());
+    }
+
+    public Profile withSeeds(List<String> addresses) {
+        return new Profile(cluster, List.copyOf(addresses), roots, certificate, key, authorities);
+    }
+
+    /** A new context for {@link NodeConnection#open}. It is slow to make, so keep it. */
+    public SslContext tls() {
+        return certificate.dialling(new Trust(cluster, Identity.Role.NODE, () -> roots));
+    }
+
+    @Override
+    public String toString() {
+        return "Profile[cluster " + cluster + ", seeds " + seeds + "]";
+    }
+
+    private static String clusterId(String value) {
+        if (!value.matches("[0-9a-f]{64}")) {
+            throw new IllegalArgumentException("a cluster id is 64 lower-case hex digits");
+        }
+        return value;
+    }
+
+    private static List<String> seeds(String value) {
+        List<String> seeds = SettingsFile.addresses(value);
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("name at least one node's client address, as host:port");
+        }
+        return seeds;
+    }
+}

@@ -1,0 +1,41 @@
+package dev.hawser.client.files;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Writes files that only their owner can read, so that a crash leaves the old content or the new. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    public static void replace(Path path, String text) throws IOException {
+        Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
+        // A temporary file is created with mode 0600.
+        Path temporary = Files.createTempFile(folder, ".writing-", "");
+        try {
+            Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        syncFolder(folder);
+    }
+
+    public static void delete(Path path) throws IOException {
+        if (Files.deleteIfExists(path)) {
+            syncFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+        }
+    }
+
+    private static void syncFolder(Path folder) throws IOException {
+        if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+                channel.force(true);
+            }
+        }
+    }
+}

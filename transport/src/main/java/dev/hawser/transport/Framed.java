@@ -1,0 +1,174 @@
+package dev.hawser.transport;
+
+import dev.hawser.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that carries frames, each a four-byte length and that many bytes. Items may be sent from any thread;
+ * all that have gathered by the event loop's next turn are encoded there and leave in one write.
+ *
+ * @param <T> what is sent
+ */
+public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
+    private static final int LENGTH_BYTES = 4;
+    /** Items share a frame until it reaches this size. */
+    protected static final int BATCH_BYTES = 256 << 10;
+    private static final int FLUSH_BYTES = 1 << 20;
+    private static final int KEPT_SCRATCH_BYTES = 4 << 20;
+    private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
+
+    protected final Channel channel;
+    private final Queue<T> outbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final Runnable drain = this::drain;
+    private volatile long heardNanos = System.nanoTime();
+    private @Nullable Throwable failure;
+
+    protected Framed(Channel channel) {
+        this.channel = channel;
+    }
+
+    /** A frame has arrived. The buffer is valid only during the call. */
+    protected abstract void received(ByteBuffer frame);
+
+    protected abstract void encode(T item, WireWriter out);
+
+    /** Whether several items may share a frame. */
+    protected abstract boolean sharesFrames();
+
+    /** Called once, on the event loop; {@code cause} is null after an orderly close. */
+    protected abstract void closed(@Nullable Throwable cause);
+
+    /** Starts reading. Call it on the event loop. */
+    protected final void attach(int maxFrameBytes) {
+        channel.pipeline().addLast(
+                new LengthFieldBasedFrameDecoder(maxFrameBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES), this);
+    }
+
+    protected final void enqueue(T item) {
+        outbox.add(item);
+        if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+            try {
+                channel.eventLoop().execute(drain);
+            } catch (RejectedExecutionException shuttingDown) {
+                outbox.clear();
+            }
+        }
+    }
+
+    protected final void sendEmptyFrame() {
+        channel.writeAndFlush(channel.alloc().directBuffer(LENGTH_BYTES).writeInt(0));
+    }
+
+    /** Bytes encoded that the socket has not yet taken. */
+    public final long unsentBytes() {
+        return unsentBytes.get();
+    }
+
+    /** When bytes last arrived, by {@link System#nanoTime()}. Part of a frame counts. */
+    public final long heardNanos() {
+        return heardNanos;
+    }
+
+    public final boolean isOpen() {
+        return channel.isActive();
+    }
+
+    public final EventLoop loop() {
+        return channel.eventLoop();
+    }
+
+    public final void close() {
+        channel.close();
+    }
+
+    /** The socket has taken some bytes. Called on the event loop. */
+    protected void sent() {}
+
+    private void drain() {
+        drainScheduled.set(false);
+        if (!channel.isActive()) {
+            outbox.clear();
+            return;
+        }
+        WireWriter out = SCRATCH.get();
+        ByteBuf batch = null;
+        try {
+            while (!outbox.isEmpty() && (batch == null || batch.readableBytes() < FLUSH_BYTES)) {
+                out.reset();
+                do {
+                    encode(outbox.remove(), out);
+                } while (sharesFrames() && out.size() < BATCH_BYTES && !outbox.isEmpty());
+                if (batch == null) {
+                    batch = channel.alloc().directBuffer(LENGTH_BYTES + out.size());
+                }
+                batch.writeInt(out.size()).writeBytes(out.array(), 0, out.size());
+            }
+        } catch (RuntimeException e) {
+            // Items are lost, which the other end can only learn from a close.
+            fail(e);
+        }
+        if (batch != null) {
+            int bytes = batch.readableBytes();
+            unsentBytes.addAndGet(bytes);
+            channel.writeAndFlush(batch).addListener(done -> {
+                unsentBytes.addAndGet(-bytes);
+                sent();
+            });
+        }
+        if (out.array().length > KEPT_SCRATCH_BYTES) {
+            SCRATCH.remove();
+        }
+        if (!outbox.isEmpty() && drainScheduled.compareAndSet(false, true)) {
+            channel.eventLoop().execute(drain);
+        }
+    }
+
+    /** Closes the connection, and passes the first cause on to {@link #closed}. Call it on the event loop. */
+    protected final void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        channel.close();
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf frame = (ByteBuf) message;
+        try {
+            if (failure == null) {
+                received(frame.nioBuffer());
+            }
+        } finally {
+            frame.release();
+        }
+    }
+
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        heardNanos = System.nanoTime();
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        closed(failure);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.hawser.transport;
+
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds one port's unauthenticated connections in number and rate, without letting them shut others out.
+ *
+ * <p>A newcomer is never turned away for lack of room: the oldest silent connection makes way. Only handshakes that do
+ * not succeed use up the rate, and a host that has authenticated before has a rate of its own.
+ */
+final class HandshakeBudget {
+    static final int MAX_WAITING = 512;
+    static final int BURST = 256;
+    private static final long NANOS_EACH = TimeUnit.SECONDS.toNanos(1) / 50;
+    private static final int KNOWN_HOSTS = 4096;
+
+    interface Waiter {
+        InetAddress source();
+
+        void refuse(Refusal refusal);
+    }
+
+    private static final class Bucket {
+        private long creditNanos = BURST * NANOS_EACH;
+        private long filledAt;
+        private boolean used;
+
+        boolean take(long now) {
+            give(used ? now - filledAt : 0);
+            used = true;
+            filledAt = now;
+            if (creditNanos < NANOS_EACH) {
+                return false;
+            }
+            creditNanos -= NANOS_EACH;
+            return true;
+        }
+
+        void give(long nanos) {
+            creditNanos = Math.min(creditNanos + nanos, BURST * NANOS_EACH);
+        }
+    }
+
+    private final Set<Waiter> silent = new LinkedHashSet<>();
+    private final Map<Waiter, Bucket> shaking = new LinkedHashMap<>();
+    private final Bucket strangers = new Bucket();
+    private final Map<InetAddress, Bucket> known = new LinkedHashMap<>(16, 0.75f, true);
+
+    void arrived(Waiter waiter) {
+        Waiter evicted = null;
+        synchronized (this) {
+            if (silent.size() >= MAX_WAITING) {
+                evicted = removeOldest(silent);
+            }
+            silent.add(waiter);
+        }
+        evict(evicted);
+    }
+
+    /** Whether the connection may start its handshake. */
+    boolean begin(Waiter waiter, long now) {
+        Waiter evicted = null;
+        synchronized (this) {
+            silent.remove(waiter);
+            Bucket bucket = known.getOrDefault(waiter.source(), strangers);
+            if (!bucket.take(now)) {
+                return false;
+            }
+            if (shaking.size() >= MAX_WAITING) {
+                evicted = removeOldest(shaking.keySet());
+            }
+            shaking.put(waiter, bucket);
+        }
+        evict(evicted);
+        return true;
+    }
+
+    /** Refunds the handshake, and returns how many connections are still unauthenticated. */
+    synchronized int succeeded(Waiter waiter) {
+        Bucket bucket = shaking.remove(waiter);
+        if (bucket != null) {
+            bucket.give(NANOS_EACH);
+        }
+        known.computeIfAbsent(waiter.source(), host -> new Bucket());
+        if (known.size() > KNOWN_HOSTS) {
+            removeOldest(known.keySet());
+        }
+        return silent.size() + shaking.size();
+    }
+
+    synchronized void left(Waiter waiter) {
+        silent.remove(waiter);
+        shaking.remove(waiter);
+    }
+
+    private static void evict(@Nullable Waiter waiter) {
+        if (waiter != null) {
+            waiter.refuse(Refusal.TOO_MANY_CONNECTIONS);
+        }
+    }
+
+    private static <T> T removeOldest(Set<T> set) {
+        T oldest = set.iterator().next();
+        set.remove(oldest);
+        return oldest;
+    }
+}

@@ -1,0 +1,121 @@
+package dev.hawser.transport;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's connection to one node's client port. A frame holds any number of (id, request) pairs one way and (id,
+ * reply) pairs the other; an empty frame is a ping, or its answer. Thread-safe.
+ */
+public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
+    /** Above a full batch and the largest append: 1 MiB of data and 1,000 ids and types. */
+    public static final int MAX_REQUEST_FRAME_BYTES = 4 << 20;
+    public static final int MAX_REPLY_FRAME_BYTES = 64 << 20;
+    /** A node answers {@code OVERLOADED} to a connection's requests beyond this many unanswered ones. */
+    public static final int MAX_IN_FLIGHT = 1 << 15;
+
+    /** Called on the connection's event loop, so it must not block. */
+    public interface Listener {
+        void replied(long id, Reply reply);
+
+        /** Called once if the connection had opened. Unanswered requests may or may not have reached the node. */
+        void closed(@Nullable Throwable cause);
+    }
+
+    record Outgoing(long id, Request request) {}
+
+    private final Identity node;
+    private final Listener listener;
+
+    private NodeConnection(Sockets.Secured secured, Listener listener) {
+        super(secured.channel());
+        this.node = secured.remote();
+        this.listener = listener;
+    }
+
+    /**
+     * Connects. The future fails with a {@link RefusedException} if the node is not the one wanted, and cancelling it
+     * gives up the attempt.
+     *
+     * @param tls from {@link TlsKey#dialling}
+     * @param node the id that must answer, or 0 for any
+     * @param keyFloor gives the lowest key rank to accept from a node
+     */
+    public static CompletableFuture<NodeConnection> open(EventLoop loop, SslContext tls, String address, int node,
+            IntToLongFunction keyFloor, int connectMillis, Listener listener) {
+        CompletableFuture<NodeConnection> result = new CompletableFuture<>();
+        CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, secured -> {
+            Identity found = secured.remote();
+            if (node != 0 && found.node() != node) {
+                result.completeExceptionally(new RefusedException(Refusal.WRONG_NODE,
+                        "node " + found.node() + " answers at " + address + ", not node " + node));
+            } else if (found.rank() < keyFloor.applyAsLong(found.node())) {
+                result.completeExceptionally(new RefusedException(Refusal.RETIRED_KEY,
+                        "node " + found.node() + " at " + address + " shows a retired key"));
+            } else {
+                NodeConnection connection = new NodeConnection(secured, listener);
+                if (result.complete(connection)) {
+                    connection.attach(MAX_REPLY_FRAME_BYTES);
+                    return secured.channel();
+                }
+            }
+            return secured.channel().close().channel();
+        });
+        dialling.whenComplete((channel, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            }
+        });
+        result.whenComplete((connection, failure) -> {
+            if (failure != null) {
+                dialling.cancel(false);
+            }
+        });
+        return result;
+    }
+
+    public Identity node() {
+        return node;
+    }
+
+    /** Sends a request, or drops it if the connection has closed. The caller bounds what it has in flight. */
+    public void send(long id, Request request) {
+        enqueue(new Outgoing(id, request));
+    }
+
+    /** Asks the node for a sign of life, which moves {@link #heardNanos()}. */
+    public void ping() {
+        sendEmptyFrame();
+    }
+
+    @Override
+    protected void encode(Outgoing item, WireWriter out) {
+        item.request().write(out.number(item.id()));
+    }
+
+    @Override
+    protected boolean sharesFrames() {
+        return true;
+    }
+
+    @Override
+    protected void received(ByteBuffer frame) {
+        for (WireReader in = new WireReader(frame); in.hasMore();) {
+            listener.replied(in.number(), Reply.read(in));
+        }
+    }
+
+    @Override
+    protected void closed(@Nullable Throwable cause) {
+        listener.closed(cause);
+    }
+}

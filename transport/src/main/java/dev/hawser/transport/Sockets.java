@@ -1,0 +1,144 @@
+package dev.hawser.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Event loops and TLS sockets: epoll on Linux, and NIO for clients elsewhere. */
+public final class Sockets {
+    /** Long enough for hundreds of cold JVMs that start together on one machine. */
+    static final int HANDSHAKE_MILLIS = 10_000;
+
+    /** An open connection whose other end has proved its identity. */
+    public record Secured(Channel channel, Identity remote, List<X509Certificate> chain) {}
+
+    private Sockets() {}
+
+    /** Daemon threads, each started when it is first needed. */
+    public static EventLoopGroup loops(String name, int threads) {
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Binds a port, or throws an error that names it and the cause. */
+    public static Channel listen(EventLoopGroup loops, String what, String address, ChannelHandler child)
+            throws IOException {
+        InetSocketAddress local = Addresses.resolve(address);
+        String failure = "cannot listen for " + what + " on " + address + ": ";
+        if (local.isUnresolved()) {
+            throw new IOException(failure + "the host name is not known");
+        }
+        Class<? extends ServerChannel> type = Epoll.isAvailable()
+                ? EpollServerSocketChannel.class
+                : NioServerSocketChannel.class;
+        ChannelFuture bound = new ServerBootstrap().group(loops).channel(type).option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true).childHandler(child).bind(local).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(failure + bound.cause().getMessage()
+                    + "; stop the process that holds the port, or configure another address", bound.cause());
+        }
+        return bound.channel();
+    }
+
+    /**
+     * Connects and shakes hands. {@code opened} runs on the loop before any data is read, and sets up the pipeline;
+     * the future completes with its result. Cancelling the future closes the socket.
+     */
+    public static <T> CompletableFuture<T> dial(EventLoop loop, SslContext tls, String address, int connectMillis,
+            Function<Secured, T> opened) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        InetSocketAddress remote = Addresses.parse(address);
+        // A name lookup blocks, so it must stay off the event loop.
+        Executor resolver = NetUtil.createByteArrayFromIpAddressString(remote.getHostString()) != null
+                ? Runnable::run
+                : result.defaultExecutor();
+        resolver.execute(() -> {
+            ChannelFuture connecting = new Bootstrap().group(loop).disableResolver()
+                    .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                    .option(ChannelOption.TCP_NODELAY, true).option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            shakeHands(channel, tls, secured -> result.complete(opened.apply(secured)),
+                                    result::completeExceptionally);
+                        }
+                    }).connect(Addresses.resolve(address));
+            connecting.addListener(done -> {
+                if (!done.isSuccess()) {
+                    result.completeExceptionally(done.cause());
+                }
+            });
+            result.whenComplete((value, failure) -> {
+                if (failure != null) {
+                    connecting.channel().close();
+                }
+            });
+        });
+        return result;
+    }
+
+    static void shakeHands(Channel channel, SslContext tls, Consumer<Secured> opened, Consumer<Throwable> failed) {
+        SslHandler handler = tls.newHandler(channel.alloc());
+        handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+        handler.setCloseNotifyFlushTimeoutMillis(100);
+        // Callers batch for themselves; cutting their buffers up again would only add copies.
+        handler.setWrapDataSize(0);
+        ChannelHandler untilOpen = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable reportedByTheFuture) {
+                context.close();
+            }
+        };
+        channel.pipeline().addLast(handler, untilOpen);
+        handler.handshakeFuture().addListener(done -> {
+            try {
+                if (!done.isSuccess()) {
+                    failed.accept(RefusedException.unwrap(done.cause()));
+                    return;
+                }
+                Certificate[] shown = handler.engine().getSession().getPeerCertificates();
+                List<X509Certificate> chain = Stream.of(shown).map(X509Certificate.class::cast).toList();
+                Secured secured = new Secured(channel, Identity.of(chain.get(0)), chain);
+                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 512 << 10));
+                channel.pipeline().remove(untilOpen);
+                opened.accept(secured);
+            } catch (SSLPeerUnverifiedException | RefusedException e) {
+                failed.accept(e);
+                channel.close();
+            }
+        });
+    }
+}

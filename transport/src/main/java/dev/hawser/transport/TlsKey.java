@@ -1,0 +1,44 @@
+package dev.hawser.transport;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.UncheckedIOException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** A P-256 private key with its certificate chain, leaf first. Makes the TLS 1.3 contexts that present it. */
+public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
+    /** For dialling: the other end is named by {@code trust}, not by its host name. */
+    public SslContext dialling(Trust trust) {
+        return build(SslContextBuilder.forClient().keyManager(key, chain).trustManager(trust)
+                .endpointIdentificationAlgorithm(null));
+    }
+
+    /** For a port that demands a certificate. */
+    public SslContext accepting(Trust trust) {
+        return build(server().trustManager(trust).clientAuth(ClientAuth.REQUIRE));
+    }
+
+    /** For a port that asks for no certificate, such as HTTPS; finish it with {@link #build}. */
+    public SslContextBuilder server() {
+        return SslContextBuilder.forServer(key, chain);
+    }
+
+    public static SslContext build(SslContextBuilder builder) {
+        try {
+            // The key passes through a store in memory, and the default type spends 10,000 hash rounds on that.
+            return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").keyStoreType("JKS").build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "TlsKey[" + chain.get(0).getSubjectX500Principal() + "]";
+    }
+}
