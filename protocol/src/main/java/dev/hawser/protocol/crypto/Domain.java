@@ -8,7 +8,8 @@ public enum Domain {
             "hw1.owner"), ENTRY("hw1.entry"), BRANCH("hw1.branch"), SEAL("hw1.seal"), VOTE("hw1.vote"), CHECKPOINT(
                     "hw1.checkpoint"), ENROLMENT("hw1.enrolment"), VOUCH("hw1.vouch"), ORDER("hw1.order"), ABSENCE(
                             "hw1.absence"), CREDENTIAL("hw1.credential"), TOKEN(
-                                    "hw1.token"), STREAM_KEY("hw1.stream"), EVENT_KEY("hw1.id");
+                                    "hw1.token"), STREAM_KEY(
+                                            "hw1.stream"), EVENT_KEY("hw1.id"), KEY_IN_USE("hw1.in-use");
 
     private final String tag;
 

@@ -1,0 +1,312 @@
+package dev.hawser.directory;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of the directory: nodes, keys, tenants, credentials and placement. One thread applies deltas; any
+ * thread reads. An entry's effects are published before its index, so nothing read is older than {@link #version()}.
+ */
+public final class Directory implements Membership {
+    /**
+     * What a delta did.
+     *
+     * @param rejection why it was refused, or null. One that starts past the next entry is not refused, only unused.
+     * @param changedShards those with a new ordered or settled generation, or a member whose key floor rose
+     */
+    public record Applied(@Nullable Rejection rejection, boolean advanced, Set<Integer> changedShards) {}
+
+    private final Genesis genesis;
+    private final Ledger ledger;
+    private final Proofs proofs;
+    private volatile Position position;
+    private volatile Reply.@Nullable Routes routes;
+
+    public Directory(Genesis genesis) {
+        this.genesis = genesis;
+        ledger = new Ledger(genesis);
+        position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
+        proofs = new Proofs(this);
+    }
+
+    /** Verifies the delta against the directory before it, and applies the entries that are new. */
+    public Applied apply(Delta delta) {
+        List<Entry> entries = delta.entries();
+        long next = position.index() + 1;
+        if (entries.getLast().index() < next || entries.getFirst().index() > next) {
+            return new Applied(null, false, Set.of());
+        }
+        List<Entry> fresh = entries.stream().dropWhile(entry -> entry.index() < next).toList();
+        Rejection rejection = check(fresh, delta.checkpoint());
+        if (rejection != null) {
+            return new Applied(rejection, false, Set.of());
+        }
+        Topology before = topology();
+        for (Entry entry : fresh) {
+            if (entry.body() instanceof Batch batch) {
+                for (Event event : batch.draft().events()) {
+                    DirectoryRecord record = DirectoryRecord.decode(event.data());
+                    if (record != null) {
+                        ledger.apply(record, proofs, entry.index(), batch.timeMillis());
+                    }
+                }
+            }
+            position = entry.position();
+        }
+        return new Applied(null, true, topology().shardsChangedSince(before));
+    }
+
+    private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
+        Position last = position;
+        for (Entry entry : entries) {
+            if (entry.shard() != Shards.DIRECTORY) {
+                return Rejection.WRONG_SHARD;
+            }
+            if (!entry.follows(last)) {
+                return Rejection.BROKEN_CHAIN;
+            }
+            last = entry.position();
+        }
+        if (checkpoint.claim().shard() != Shards.DIRECTORY) {
+            return Rejection.WRONG_SHARD;
+        }
+        return checkpoint.claim().position().equals(last) ? proofs.check(checkpoint) : Rejection.BROKEN_CHAIN;
+    }
+
+    /** Whether the record is valid and would change the directory. The directory's leader appends only those. */
+    public boolean wantsReport(byte[] record) {
+        DirectoryRecord decoded = DirectoryRecord.decode(record);
+        return decoded != null && ledger.wants(decoded, proofs, version());
+    }
+
+    /** Decodes a record from {@link Order#sign}, or throws {@link OrderRefusedException} if it would be ignored. */
+    public Order openOrder(byte[] record) {
+        if (DirectoryRecord.decode(record) instanceof DirectoryRecord.Ordered signed) {
+            return ledger.open(signed);
+        }
+        throw new OrderRefusedException("that is not an order");
+    }
+
+    /** Reports that the generation which the checkpoint names has taken over its shard. */
+    public static byte[] settledReport(Checkpoint checkpoint) {
+        return new DirectoryRecord.Settled(checkpoint).encode();
+    }
+
+    /** Reports a peer away. A report counts for ten minutes; repeat it, with the current version, while it is true. */
+    public static byte[] absenceReport(int absentNode, long directoryVersion, Seal reporter) {
+        return new DirectoryRecord.Absence(absentNode, directoryVersion, reporter).encode();
+    }
+
+    public static Hash absenceDigest(Hash cluster, int absentNode, long directoryVersion) {
+        return Sha256.of(cluster.write(Domain.ABSENCE.begin()).number(absentNode).number(directoryVersion));
+    }
+
+    /** Reports that a node uses the key which made this seal of {@link #keyInUseDigest}; its older keys retire. */
+    public static byte[] keyInUseReport(Seal seal) {
+        return new DirectoryRecord.KeyInUse(seal).encode();
+    }
+
+    public static Hash keyInUseDigest(Hash cluster) {
+        return Sha256.of(cluster.write(Domain.KEY_IN_USE.begin()));
+    }
+
+    public Genesis genesis() {
+        return genesis;
+    }
+
+    public int shardCount() {
+        return genesis.shardCount();
+    }
+
+    /** Of the last entry applied. */
+    public Position position() {
+        return position;
+    }
+
+    public Topology topology() {
+        return ledger.topology();
+    }
+
+    public @Nullable Tenant tenant(String name) {
+        return ledger.accounts.tenants.get(name);
+    }
+
+    /** In no particular order. */
+    public Stream<Tenant> tenants() {
+        return ledger.accounts.tenants.values();
+    }
+
+    public int tenantCount() {
+        return ledger.accounts.tenants.size();
+    }
+
+    /** In no particular order, revoked ones included. */
+    public Stream<Credential> credentials() {
+        return ledger.accounts.credentials.values();
+    }
+
+    /** Returns null if the key is malformed, unknown or revoked. */
+    public @Nullable Credential authenticate(String key) {
+        BearerKey bearer = BearerKey.parse(key);
+        if (bearer == null) {
+            return null;
+        }
+        Id128 hash = bearer.hash();
+        Credential found = ledger.accounts.credentials.get(hash.high());
+        return found != null && found.check() == hash.low() && found.access() != Access.REVOKED ? found : null;
+    }
+
+    /** The version below which a node cannot know this key yet; 0 if the key is malformed. */
+    public static long notBefore(String key) {
+        BearerKey bearer = BearerKey.parse(key);
+        return bearer == null ? 0 : bearer.notBefore();
+    }
+
+    /** Null until the order has been applied or refused here. */
+    public @Nullable Outcome outcome(Id128 order) {
+        return ledger.outcomes.get(order);
+    }
+
+    /** Every order so far, oldest first. */
+    public Stream<Outcome> audit() {
+        return ledger.outcomes.values().sorted(Comparator.comparingLong(Outcome::index));
+    }
+
+    /** The shards, the directory's included, in whose settled or later generations the node has a seat. */
+    public List<Integer> hostedShards(int node) {
+        return topology().hostedShards(node);
+    }
+
+    /** The peer address of each node that this one keeps a link to. Symmetric among the nodes that are known. */
+    public Map<Integer, String> peersOf(int node) {
+        Topology now = topology();
+        Map<Integer, String> peers = new TreeMap<>();
+        if (!now.hasNode(node) || !now.node(node).removed()) {
+            Stream.concat(now.shardPeers(node).stream(), Overlay.neighbours(now, node).stream())
+                    .forEach(peer -> peers.put(peer, now.node(peer).spec().peer()));
+        }
+        return peers;
+    }
+
+    /** Null if the node is unknown or removed. */
+    public @Nullable String peerAddress(int node) {
+        Topology now = topology();
+        return now.hasNode(node) && !now.node(node).removed() ? now.node(node).spec().peer() : null;
+    }
+
+    /** The newest key ordered for the node, which it should take up if it is newer than the one in use. */
+    public @Nullable IssuedKey issuedKey(int node) {
+        Topology now = topology();
+        return now.hasNode(node) ? now.node(node).issued() : null;
+    }
+
+    /** Each authority's signature on the next, for epochs 1, 2 and so on. */
+    public List<Enrolment> successions() {
+        return topology().authorities().stream().flatMap(each -> Stream.ofNullable(each.succession())).toList();
+    }
+
+    public Reply.Routes routes() {
+        long version = version();
+        Reply.Routes cached = routes;
+        if (cached == null || cached.version() != version) {
+            cached = topology().routes(version);
+            routes = cached;
+        }
+        return cached;
+    }
+
+    /** The directory index that ordered a generation: 0 for the genesis, -1 if the generation is not known. */
+    public long orderedAt(int shard, int generation) {
+        return generation >= 0 && generation <= orderedGeneration(shard)
+                ? topology().placement(shard).generations().get(generation).orderedAt()
+                : -1;
+    }
+
+    @Override
+    public Hash cluster() {
+        return genesis.cluster();
+    }
+
+    @Override
+    public long version() {
+        return position.index();
+    }
+
+    @Override
+    public @Nullable List<Integer> voters(int shard, int generation) {
+        return generation >= 0 && generation <= orderedGeneration(shard)
+                ? topology().placement(shard).generations().get(generation).voters()
+                : null;
+    }
+
+    @Override
+    public int orderedGeneration(int shard) {
+        Topology now = topology();
+        return now.hasShard(shard) ? now.placement(shard).ordered() : -1;
+    }
+
+    @Override
+    public int settledGeneration(int shard) {
+        Topology now = topology();
+        return now.hasShard(shard) ? now.placement(shard).settled() : -1;
+    }
+
+    @Override
+    public boolean hosts(int shard, int node) {
+        Topology now = topology();
+        return now.hasShard(shard) && now.placement(shard).hosts(node);
+    }
+
+    @Override
+    public long keyFloor(int node) {
+        Topology now = topology();
+        // A retired authority must not be able to invent a node.
+        return now.hasNode(node) ? now.node(node).keyFloor() : KeyRank.of(now.authorityFloor(), 0);
+    }
+
+    @Override
+    public @Nullable VerifyingKey authority(int epoch) {
+        List<AuthorityKey> authorities = topology().authorities();
+        return epoch >= 0 && epoch < authorities.size() ? authorities.get(epoch).key() : null;
+    }
+
+    @Override
+    public int authorityFloor() {
+        return topology().authorityFloor();
+    }
+
+    @Override
+    public boolean belongs(int shard, Draft draft) {
+        if (shard == Shards.DIRECTORY || draft.tenantId().equals(Id128.ZERO)) {
+            return shard == Shards.DIRECTORY && draft.tenantId().equals(Id128.ZERO);
+        }
+        Tenant tenant = tenant(draft.tenant());
+        return tenant == null
+                || (tenant.id().equals(draft.tenantId()) && tenant.shards().shardOf(draft.stream()) == shard);
+    }
+}

@@ -1,0 +1,22 @@
+package dev.hawser.directory;
+
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * The public side of a node's next key. The node made the private halves and never sent them.
+ *
+ * @param certificates its TLS chain in DER, leaf first
+ */
+public record IssuedKey(Enrolment enrolment, List<byte[]> certificates) {
+    public void write(WireWriter out) {
+        enrolment.write(out);
+        out.list(certificates, (certificate, to) -> to.bytes(certificate));
+    }
+
+    public static IssuedKey read(WireReader in) {
+        return new IssuedKey(Enrolment.read(in), in.list(1024, WireReader::bytes));
+    }
+}

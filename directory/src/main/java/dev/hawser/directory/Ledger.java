@@ -1,0 +1,129 @@
+package dev.hawser.directory;
+
+import static dev.hawser.directory.OrderRefusedException.require;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The directory's state, and what each record does to it. A record that is not valid does nothing, on every node. */
+final class Ledger {
+    final Accounts accounts;
+    final Table<Id128, Outcome> outcomes = new Table<>(Outcome::order);
+    private final Absences absences = new Absences();
+    private final Hash cluster;
+    private volatile Topology topology;
+
+    Ledger(Genesis genesis) {
+        accounts = new Accounts(genesis);
+        cluster = genesis.cluster();
+        topology = genesis.topology();
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    /** Whether the record's evidence holds and it says something new. Any thread may ask. */
+    boolean wants(DirectoryRecord record, Proofs proofs, long version) {
+        Topology now = topology;
+        return switch (record) {
+            case DirectoryRecord.Ordered signed -> {
+                Order order = openIfValid(signed);
+                yield order != null && outcomes.get(order.id()) == null;
+            }
+            case DirectoryRecord.Settled(Checkpoint checkpoint) -> {
+                Claim claim = checkpoint.claim();
+                yield now.hasShard(claim.shard()) && claim.generation() > now.placement(claim.shard()).settled()
+                        && proofs.check(checkpoint) == null;
+            }
+            case DirectoryRecord.Absence report -> report.version() <= version && !proofs.isRetired(report.reporter())
+                    && absences.counts(now, report) && proofs.verifies(report.reporter(),
+                            Directory.absenceDigest(cluster, report.node(), report.version()));
+            case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
+                    && seal.signer().rank() > now.node(seal.node()).keyFloor()
+                    && proofs.verifies(seal, Directory.keyInUseDigest(cluster));
+        };
+    }
+
+    void apply(DirectoryRecord record, Proofs proofs, long index, long timeMillis) {
+        if (record instanceof DirectoryRecord.Ordered signed) {
+            Order order = openIfValid(signed);
+            if (order != null && outcomes.get(order.id()) == null) {
+                outcomes.put(new Outcome(order.id(), index, order.actor(), order.timeMillis(), signed.authority(),
+                        order.summary(), carryOut(order, signed.authority(), index)));
+            }
+        } else if (wants(record, proofs, index - 1)) {
+            TopologyEdit edit = new TopologyEdit(topology, index);
+            if (record instanceof DirectoryRecord.Settled(Checkpoint checkpoint)) {
+                edit.settle(checkpoint.claim().shard(), checkpoint.claim().generation());
+            } else if (record instanceof DirectoryRecord.KeyInUse(Seal seal)) {
+                edit.raiseFloor(seal.node(), seal.signer().rank());
+            } else if (record instanceof DirectoryRecord.Absence report
+                    && absences.add(topology, report, index, timeMillis)) {
+                edit.vacate(report.node(), NodeState.ABSENT);
+            }
+            topology = edit.result();
+        }
+    }
+
+    /** Checks an order's signature and decodes it. */
+    Order open(DirectoryRecord.Ordered signed) {
+        Topology now = topology;
+        int epoch = signed.authority();
+        require(epoch < now.authorities().size() && now.authorities().get(epoch).key()
+                .signed(Order.digest(cluster, epoch, signed.body()), signed.signature()),
+                () -> "the order is not signed by an authority of this cluster");
+        require(epoch >= now.authorityFloor(), () -> "authority " + epoch
+                + " has been retired; use the admin profile that `hawser keys rotate --authority` rewrote");
+        try {
+            return WireReader.whole(signed.body(), Order::read);
+        } catch (MalformedException e) {
+            throw new OrderRefusedException("the order does not decode: " + e.getMessage());
+        }
+    }
+
+    private @Nullable Order openIfValid(DirectoryRecord.Ordered signed) {
+        try {
+            return open(signed);
+        } catch (OrderRefusedException e) {
+            return null;
+        }
+    }
+
+    /** Returns why the order was refused, or null. */
+    private @Nullable String carryOut(Order order, int authority, long index) {
+        Accounts.Edit accounted = accounts.new Edit();
+        TopologyEdit placed = new TopologyEdit(topology, index);
+        try {
+            for (Change change : order.changes()) {
+                switch (change) {
+                    case Change.CreateTenant c -> accounted.create(c);
+                    case Change.SetQuota c -> accounted.setQuota(c.tenant(), c.bytesPerSecond());
+                    case Change.IssueCredential c -> accounted.issue(c.credential());
+                    case Change.RevokeCredential c -> accounted.revoke(c.id());
+                    case Change.AddNode c -> placed.add(c.node(), authority);
+                    case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
+                    case Change.RemoveNode c -> placed.vacate(c.node(), NodeState.REMOVED);
+                    case Change.RestoreNode c -> placed.restore(c.node());
+                    case Change.IssueKey c -> placed.issue(c.key(), cluster);
+                    case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());
+                    case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);
+                    case Change.RetireAuthorities c -> placed.retireAuthorities(c.floor(), authority);
+                    case Change.Place c -> placed.place(c);
+                }
+            }
+        } catch (OrderRefusedException refusal) {
+            return refusal.getMessage();
+        }
+        accounted.commit();
+        topology = placed.result();
+        return null;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.hawser.directory;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node in the directory.
+ *
+ * @param since the directory index at which it took its state
+ * @param keyFloor the lowest key rank that is not retired
+ * @param issued the newest key ordered for it, which it should use once it sees this; null until a rotation
+ */
+public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloor, @Nullable IssuedKey issued) {
+    static NodeEntry joining(NodeSpec spec, int authority, long index) {
+        return new NodeEntry(spec, NodeState.ACTIVE, index, KeyRank.of(authority, 1), null);
+    }
+
+    public int id() {
+        return spec.id();
+    }
+
+    public boolean removed() {
+        return state == NodeState.REMOVED;
+    }
+
+    /** The highest rank that the directory knows this node to have or to have been offered. */
+    public long newestRank() {
+        return issued == null ? keyFloor : Math.max(keyFloor, issued.enrolment().rank());
+    }
+
+    NodeEntry withState(NodeState changed, long index) {
+        return changed == NodeState.REMOVED
+                ? new NodeEntry(spec, changed, index, KeyRank.NONE_VALID, null)
+                : new NodeEntry(spec, changed, index, keyFloor, issued);
+    }
+
+    NodeEntry withFloor(long floor) {
+        return new NodeEntry(spec, state, since, Math.max(floor, keyFloor), issued);
+    }
+
+    NodeEntry withIssued(IssuedKey key) {
+        return new NodeEntry(spec, state, since, keyFloor, key);
+    }
+
+    void write(WireWriter out) {
+        spec.write(out);
+        out.u8(state.ordinal()).number(since).number(keyFloor).optional(issued, IssuedKey::write);
+    }
+
+    static NodeEntry read(WireReader in) {
+        return new NodeEntry(NodeSpec.read(in), in.choice(NodeState.ALL), in.number(), in.number(),
+                in.optional(IssuedKey::read));
+    }
+}

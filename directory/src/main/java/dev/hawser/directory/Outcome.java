@@ -1,0 +1,25 @@
+package dev.hawser.directory;
+
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one order: a line of the audit list.
+ *
+ * @param index where it stands in the directory's log
+ * @param refusal why it changed nothing, or null if it was applied
+ */
+public record Outcome(Id128 order, long index, String actor, long timeMillis, int authority, String summary,
+        @Nullable String refusal) {
+    public void write(WireWriter out) {
+        order.write(out).number(index).string(actor).number(timeMillis).number(authority).string(summary)
+                .optional(refusal, (text, to) -> to.string(text));
+    }
+
+    public static Outcome read(WireReader in) {
+        return new Outcome(Id128.read(in), in.number(), in.string(), in.number(), in.smallNumber(), in.string(),
+                in.optional(WireReader::string));
+    }
+}

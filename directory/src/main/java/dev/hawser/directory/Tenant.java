@@ -1,0 +1,11 @@
+package dev.hawser.directory;
+
+import dev.hawser.api.ShardRange;
+import dev.hawser.protocol.log.Id128;
+
+/**
+ * A tenant. Its id is a secret of the cluster: it ties entries and tokens to the tenant without naming it.
+ *
+ * @param bytesPerSecond its quota for appends, or 0 for none
+ */
+public record Tenant(String name, Id128 id, ShardRange shards, long bytesPerSecond) {}

@@ -1,0 +1,104 @@
+package dev.hawser.directory;
+
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.Shards;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The directory at one moment, without its tenants and credentials. Immutable, so any thread may plan from it.
+ *
+ * @param replicas how many members a shard should have when there are nodes enough
+ * @param setsPerNode how many replica sets the genesis put each node in
+ * @param nodes by id from 1, removed ones included
+ * @param placements the directory's own, then those of shards 0, 1, 2 and so on
+ */
+public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, List<AuthorityKey> authorities,
+        int authorityFloor, List<Placement> placements) {
+    public int shardCount() {
+        return placements.size() - 1;
+    }
+
+    /** Every shard's number, the directory's first. */
+    public IntStream shards() {
+        return IntStream.range(Shards.DIRECTORY, shardCount());
+    }
+
+    public boolean hasShard(int shard) {
+        return shard >= Shards.DIRECTORY && shard < shardCount();
+    }
+
+    public Placement placement(int shard) {
+        return placements.get(shard + 1);
+    }
+
+    public boolean hasNode(int id) {
+        return id >= 1 && id <= nodes.size();
+    }
+
+    public NodeEntry node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    /** The nodes that have not been removed. */
+    public List<NodeEntry> members() {
+        return nodes.stream().filter(node -> !node.removed()).toList();
+    }
+
+    /** The nodes that may be given shards. */
+    public List<NodeSpec> active() {
+        return nodes.stream().filter(node -> node.state() == NodeState.ACTIVE).map(NodeEntry::spec).toList();
+    }
+
+    public List<Integer> hostedShards(int node) {
+        return shards().filter(shard -> placement(shard).hosts(node)).boxed().toList();
+    }
+
+    /** The nodes, other than removed ones, that share a shard with this one. */
+    public Set<Integer> shardPeers(int node) {
+        Set<Integer> peers = new TreeSet<>();
+        for (Placement placement : placements) {
+            if (placement.hosts(node)) {
+                peers.addAll(placement.hosts());
+            }
+        }
+        peers.removeIf(peer -> peer == node || node(peer).removed());
+        return peers;
+    }
+
+    Set<Integer> shardsChangedSince(Topology before) {
+        Set<Integer> rekeyed = before.nodes.stream().filter(old -> old.keyFloor() != node(old.id()).keyFloor())
+                .map(NodeEntry::id).collect(Collectors.toSet());
+        return shards().filter(shard -> !placement(shard).equals(before.placement(shard))
+                || (!rekeyed.isEmpty() && !Collections.disjoint(rekeyed, placement(shard).hosts())))
+                .boxed().collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Only settled members are named: one that is still copying a shard would refuse its reads. */
+    public Reply.Routes routes(long version) {
+        List<List<Integer>> members = placements.stream().skip(1).map(Placement::current)
+                .map(voters -> voters.stream().anyMatch(id -> node(id).removed())
+                        ? voters.stream().filter(id -> !node(id).removed()).toList()
+                        : voters)
+                .toList();
+        return new Reply.Routes(version, members().stream()
+                .map(node -> new Reply.NodeRoute(node.id(), node.spec().client(), node.keyFloor())).toList(), members);
+    }
+
+    public void write(WireWriter out) {
+        out.number(replicas).number(setsPerNode).list(nodes, NodeEntry::write).list(authorities, AuthorityKey::write)
+                .number(authorityFloor).list(placements, Placement::write);
+    }
+
+    public static Topology read(WireReader in) {
+        int many = Integer.MAX_VALUE;
+        return new Topology(in.smallNumber(), in.smallNumber(), in.list(many, NodeEntry::read),
+                in.list(many, AuthorityKey::read), in.smallNumber(), in.list(many, Placement::read));
+    }
+}
