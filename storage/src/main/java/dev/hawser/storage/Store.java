@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The event loop is the only writer, and a write never waits for the disk. Writes become durable in order: after a
  * crash the store holds some prefix of them, which includes all that {@link #synced()} covered. Lookups and reads are
- * safe from any thread, see writes at once, and never return bytes that fail their check.
+ * safe from any thread, see writes at once, and never return bytes that fail their check. A lookup that
+ * meets a damaged index throws {@link DamagedException} with index 0 and the store fails; a restart rebuilds the index.
  */
 public interface Store extends AutoCloseable {
     /** Whether writes can be made durable. */
@@ -43,7 +44,10 @@ public interface Store extends AutoCloseable {
 
     void save(int shard, Promise promise);
 
-    /** Indexes the shard's entries through {@code index}, the end of a run. It may precede their sync. */
+    /**
+     * Indexes the shard's entries through {@code index}, the end of a run. It may precede their sync. It is recorded
+     * with the shard's next run or by a tick, so a restart may find an earlier commit.
+     */
     void commit(int shard, long index);
 
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
@@ -57,6 +61,13 @@ public interface Store extends AutoCloseable {
 
     /** Starts making all writes so far durable, and returns the ticket that {@link #synced()} will then reach. */
     long flush();
+
+    /** Call about once a second. It records idle shards' commits, looks at the free space, and paces the scrub. */
+    void tick();
+
+    /** Takes the next damaged entry that the scrub has found, if any. Fetch its run for {@link #repair}. */
+    @Nullable
+    DamagedException pollDamage();
 
     /** The highest durable ticket. */
     long synced();

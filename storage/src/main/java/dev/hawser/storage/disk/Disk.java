@@ -1,0 +1,81 @@
+package dev.hawser.storage.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat folder of files. Nothing is durable until it is synced: a file's bytes by {@link Output#sync}, and its name
+ * by {@link #syncFolder}. Safe from any thread. A missing file is a {@link java.nio.file.NoSuchFileException}.
+ */
+public interface Disk extends Closeable {
+    /** A power loss keeps or loses each unsynced sector whole. */
+    int SECTOR_BYTES = 512;
+
+    /** A write found no space. Unlike other failures, it may be tried again. */
+    final class FullException extends IOException {
+        public FullException(String message) {
+            super(message);
+        }
+    }
+
+    /** A file open for writing, by one thread at a time. */
+    interface Output extends Closeable {
+        /** Writes all that remains of the buffers, one after another. */
+        void write(long offset, ByteBuffer... buffers) throws IOException;
+
+        /** Cuts the file, or extends it with a part that reads as zeros. */
+        void resize(long bytes) throws IOException;
+
+        void sync() throws IOException;
+    }
+
+    /** A whole file as memory. After {@link #close}, access throws {@link IllegalStateException}. */
+    interface Mapping extends AutoCloseable {
+        MemorySegment bytes();
+
+        @Override
+        void close();
+    }
+
+    /** How a read or write treats the operating system's cache. */
+    enum Access {
+        CACHED,
+        /** Offsets and lengths must be whole blocks, and buffers must come from {@link #allocate}. */
+        DIRECT
+    }
+
+    /** The unit of direct access, and the most that a torn write can disturb. */
+    int blockBytes();
+
+    /** A zeroed buffer that is fit for direct access. */
+    ByteBuffer allocate(int bytes);
+
+    /** The files' names, sorted. */
+    List<String> list() throws IOException;
+
+    long size(String name) throws IOException;
+
+    /** Fills the buffer, or as much of it as the file has. */
+    void read(String name, long offset, ByteBuffer into, Access access) throws IOException;
+
+    Mapping map(String name) throws IOException;
+
+    /** Creates the file if it is missing. */
+    Output open(String name, Access access) throws IOException;
+
+    /** Replaces {@code to} in one step. */
+    void rename(String from, String to) throws IOException;
+
+    /** Does nothing if the file is missing. */
+    void delete(String name) throws IOException;
+
+    void syncFolder() throws IOException;
+
+    long freeBytes() throws IOException;
+
+    /** A number that no tenant can guess. */
+    long secret();
+}

@@ -1,0 +1,280 @@
+package dev.hawser.storage.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A real folder, locked against other processes for as long as it is open. */
+public final class FileDisk implements Disk {
+    private static final int BLOCK_BYTES = 4096;
+    private static final int MAX_OPEN_READERS = 256;
+
+    private final Path folder;
+    private final FolderLock lock;
+    private final FileStore volume;
+    private final boolean hasDirectIo;
+    private final Map<String, FileChannel> readers = new ConcurrentHashMap<>();
+
+    private FileDisk(Path folder, FolderLock lock) throws IOException {
+        this.folder = folder;
+        this.lock = lock;
+        this.volume = Files.getFileStore(folder);
+        this.hasDirectIo = BLOCK_BYTES % volume.getBlockSize() == 0 && lock.supportsDirectIo();
+    }
+
+    /** Opens a folder for a node, creating it if it is missing. */
+    public static FileDisk open(Path folder) throws IOException {
+        Path path = folder.toAbsolutePath();
+        if (!Files.isDirectory(path)) {
+            if (Files.exists(path)) {
+                throw new IOException("the data folder " + path + " is a file; move it away or choose another folder");
+            }
+            Files.createDirectories(path);
+            syncFolder(Objects.requireNonNull(path.getParent()));
+        }
+        return new FileDisk(path, FolderLock.exclusive(path));
+    }
+
+    /** Opens a stopped node's folder without creating anything in it. */
+    public static FileDisk openForReading(Path folder) throws IOException {
+        Path path = folder.toAbsolutePath();
+        if (!Files.isDirectory(path)) {
+            throw new IOException("there is no data folder at " + path);
+        }
+        return new FileDisk(path, FolderLock.shared(path));
+    }
+
+    @Override
+    public int blockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public ByteBuffer allocate(int bytes) {
+        return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, bytes);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public long size(String name) throws IOException {
+        return Files.size(folder.resolve(name));
+    }
+
+    @Override
+    public void read(String name, long offset, ByteBuffer into, Access access) throws IOException {
+        if (access == Access.DIRECT) {
+            try (FileChannel channel = channel(name, access, StandardOpenOption.READ)) {
+                fill(channel, offset, into);
+            }
+            return;
+        }
+        int start = into.position();
+        while (true) {
+            FileChannel channel = reader(name);
+            try {
+                fill(channel, offset, into.position(start));
+                return;
+            } catch (ClosedByInterruptException e) {
+                throw e;
+            } catch (ClosedChannelException e) {
+                // Readers share a channel, which an eviction or another thread's interrupt has closed.
+                readers.remove(name, channel);
+            }
+        }
+    }
+
+    private static void fill(FileChannel channel, long offset, ByteBuffer into) throws IOException {
+        long at = offset;
+        do {
+            at += Math.max(0, channel.read(into, at));
+        } while (into.hasRemaining() && at < channel.size());
+    }
+
+    private FileChannel reader(String name) throws IOException {
+        FileChannel channel = readers.get(name);
+        return channel != null ? channel : openReader(name);
+    }
+
+    private synchronized FileChannel openReader(String name) throws IOException {
+        if (!lock.isHeld()) {
+            throw new IOException("the data folder " + folder + " is closed");
+        }
+        FileChannel channel = readers.get(name);
+        if (channel == null) {
+            if (readers.size() >= MAX_OPEN_READERS) {
+                closeReaders();
+            }
+            channel = channel(name, Access.CACHED, StandardOpenOption.READ);
+            readers.put(name, channel);
+        }
+        return channel;
+    }
+
+    private synchronized void closeReader(String name) throws IOException {
+        FileChannel channel = readers.remove(name);
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private void closeReaders() throws IOException {
+        for (String name : readers.keySet()) {
+            closeReader(name);
+        }
+    }
+
+    private FileChannel channel(String name, Access access, OpenOption... options) throws IOException {
+        Set<OpenOption> all = new HashSet<>(List.of(options));
+        if (access == Access.DIRECT && hasDirectIo) {
+            all.add(DirectIo.OPTION);
+        }
+        return FileChannel.open(folder.resolve(name), all);
+    }
+
+    @Override
+    @SuppressWarnings("MustBeClosedChecker") // The mapping closes the arena.
+    public Mapping map(String name) throws IOException {
+        try (FileChannel channel = channel(name, Access.CACHED, StandardOpenOption.READ)) {
+            Arena arena = Arena.ofShared();
+            return new MappedFile(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+        }
+    }
+
+    private record MappedFile(MemorySegment bytes, Arena arena) implements Mapping {
+        @Override
+        public void close() {
+            arena.close();
+        }
+    }
+
+    @Override
+    public Output open(String name, Access access) throws IOException {
+        try {
+            return new FileOutput(channel(name, access, StandardOpenOption.WRITE, StandardOpenOption.CREATE));
+        } catch (IOException e) {
+            throw classify(e);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        try {
+            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw classify(e);
+        }
+        closeReader(to);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+        closeReader(name);
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        syncFolder(folder);
+    }
+
+    private static void syncFolder(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return volume.getUsableSpace();
+    }
+
+    @Override
+    public long secret() {
+        return new SecureRandom().nextLong();
+    }
+
+    /** Java gives no error number, and the message follows the locale, so the free space is a second witness. */
+    private IOException classify(IOException failure) throws IOException {
+        String message = String.valueOf(failure.getMessage());
+        boolean full = message.contains("No space left") || message.contains("quota exceeded")
+                || freeBytes() < BLOCK_BYTES;
+        return full ? new FullException(message) : failure;
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closeReaders();
+        lock.close();
+    }
+
+    @Override
+    public String toString() {
+        return folder.toString();
+    }
+
+    private final class FileOutput implements Output {
+        private final FileChannel channel;
+
+        FileOutput(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer... buffers) throws IOException {
+            try {
+                channel.position(offset);
+                for (ByteBuffer buffer : buffers) {
+                    while (buffer.hasRemaining()) {
+                        channel.write(buffers);
+                    }
+                }
+            } catch (IOException e) {
+                throw classify(e);
+            }
+        }
+
+        @Override
+        public void resize(long bytes) throws IOException {
+            if (bytes <= channel.size()) {
+                channel.truncate(bytes);
+            } else {
+                int last = (int) Math.min(BLOCK_BYTES, bytes - channel.size());
+                write(bytes - last, ByteBuffer.allocate(last));
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package dev.hawser.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk in memory whose faults follow from a seed. Each start of a node takes a new {@link #mount()}. A kill or a
+ * power loss ends the mount, so that tasks left over from the dead store change nothing.
+ *
+ * <p>A single-threaded simulator stalls the disk by not running the store's writer tasks: a write and its sync are
+ * separate tasks. {@link #stallSyncs} is for tests with real threads.
+ */
+public final class SimulatedDisk {
+    /** One change to the folder's names: {@code removed} goes, and {@code added} names {@code file}. */
+    private record NameChange(@Nullable String removed, @Nullable String added, SimulatedFile file) {
+        void applyTo(Map<String, SimulatedFile> names) {
+            if (removed != null) {
+                names.remove(removed, file);
+            }
+            if (added != null) {
+                names.put(added, file);
+            }
+        }
+    }
+
+    private final SplittableRandom random;
+    private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
+    private final List<NameChange> unsyncedNames = new ArrayList<>();
+    private long capacity = Long.MAX_VALUE;
+    private long changesLeft = Long.MAX_VALUE;
+    private int mounts;
+    private boolean failNextSync;
+    private boolean stalled;
+
+    public SimulatedDisk(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    public synchronized Disk mount() {
+        kill();
+        return new SimulatedMount(this, mounts);
+    }
+
+    /** The process dies. What it wrote stays visible, and still unsynced. */
+    public synchronized void kill() {
+        mounts++;
+        stallSyncs(false);
+    }
+
+    /** The process dies, and each unsynced sector and name is kept or lost. */
+    public synchronized void powerLoss() {
+        kill();
+        for (NameChange change : unsyncedNames) {
+            if (random.nextBoolean()) {
+                change.applyTo(syncedNames);
+            }
+        }
+        unsyncedNames.clear();
+        files.clear();
+        files.putAll(syncedNames);
+        files.values().forEach(file -> file.loseUnsynced(random));
+    }
+
+    /** Lets this many more writes, syncs and name changes happen, and kills the process at the next. */
+    public synchronized void killAfter(long changes) {
+        changesLeft = changes;
+    }
+
+    /** The next sync of a file fails, and what it should have saved may be lost. */
+    public synchronized void failNextSync() {
+        failNextSync = true;
+    }
+
+    /** While stalled, a sync blocks its thread. */
+    public synchronized void stallSyncs(boolean stall) {
+        stalled = stall;
+        notifyAll();
+    }
+
+    /** Setting it to {@link #usedBytes()} fills the disk, and {@link Long#MAX_VALUE} lifts the limit. */
+    public synchronized void setCapacity(long bytes) {
+        capacity = bytes;
+    }
+
+    public synchronized long usedBytes() {
+        return files.values().stream().mapToLong(SimulatedFile::usedBytes).sum();
+    }
+
+    public synchronized List<String> names() {
+        return List.copyOf(files.keySet());
+    }
+
+    public synchronized byte[] contents(String name) {
+        return Arrays.copyOf(existing(name).bytes(), existing(name).size());
+    }
+
+    public synchronized void flipBit(String name, int offset, int bit) {
+        existing(name).flipBit(offset, bit);
+    }
+
+    /** Flips one bit in the used part of a random file, and returns the file's name, or null if nothing changed. */
+    public synchronized @Nullable String flipRandomBit() {
+        if (files.isEmpty()) {
+            return null;
+        }
+        String name = names().get(random.nextInt(files.size()));
+        SimulatedFile file = existing(name);
+        int used = file.size();
+        while (used > 0 && file.bytes()[used - 1] == 0) {
+            used--;
+        }
+        if (used == 0) {
+            return null;
+        }
+        file.flipBit(random.nextInt(used), random.nextInt(Byte.SIZE));
+        return name;
+    }
+
+    public synchronized void truncate(String name, int size) {
+        existing(name).resize(size);
+        existing(name).sync();
+    }
+
+    public synchronized void delete(String name) {
+        files.remove(name);
+        syncNames();
+    }
+
+    /** Empties the folder, and ends the mount. */
+    public synchronized void wipe() {
+        restore(new SimulatedDisk(0));
+    }
+
+    /** A backup of what the files hold now. */
+    public synchronized SimulatedDisk copy() {
+        SimulatedDisk copy = new SimulatedDisk(random.nextLong());
+        copy.restore(this);
+        return copy;
+    }
+
+    /** Replaces the folder with a backup, and ends the mount. */
+    public synchronized void restore(SimulatedDisk backup) {
+        kill();
+        files.clear();
+        backup.files.forEach((name, file) -> files.put(name, file.copy()));
+        syncNames();
+    }
+
+    private SimulatedFile existing(String name) {
+        return Objects.requireNonNull(files.get(name), name);
+    }
+
+    private void syncNames() {
+        unsyncedNames.clear();
+        syncedNames.clear();
+        syncedNames.putAll(files);
+    }
+
+    // The rest serves SimulatedMount.
+
+    synchronized void checkMounted(int mount) throws IOException {
+        if (mount != mounts) {
+            throw new IOException("the simulated process is dead");
+        }
+    }
+
+    private void beginChange(int mount) throws IOException {
+        checkMounted(mount);
+        if (changesLeft-- == 0) {
+            changesLeft = Long.MAX_VALUE;
+            kill();
+        }
+        checkMounted(mount);
+    }
+
+    synchronized SimulatedFile find(int mount, String name) throws IOException {
+        checkMounted(mount);
+        SimulatedFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(name);
+        }
+        return file;
+    }
+
+    synchronized SimulatedFile findOrCreate(int mount, String name) throws IOException {
+        if (!files.containsKey(name)) {
+            changeName(mount, new NameChange(null, name, new SimulatedFile()));
+        }
+        return find(mount, name);
+    }
+
+    synchronized void move(int mount, String from, @Nullable String to) throws IOException {
+        if (to != null || files.containsKey(from)) {
+            changeName(mount, new NameChange(from, to, find(mount, from)));
+        }
+    }
+
+    private void changeName(int mount, NameChange change) throws IOException {
+        beginChange(mount);
+        change.applyTo(files);
+        unsyncedNames.add(change);
+    }
+
+    synchronized void syncFolder(int mount) throws IOException {
+        beginChange(mount);
+        syncNames();
+    }
+
+    synchronized void write(int mount, SimulatedFile file, int offset, ByteBuffer source) throws IOException {
+        beginChange(mount);
+        if (file.growth(offset, source.remaining()) > freeBytes()) {
+            throw new Disk.FullException("No space left on device");
+        }
+        file.write(offset, source);
+    }
+
+    synchronized void resize(int mount, SimulatedFile file, int size) throws IOException {
+        beginChange(mount);
+        file.resize(size);
+    }
+
+    synchronized void sync(int mount, SimulatedFile file) throws IOException {
+        while (stalled) {
+            try {
+                wait();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IOException("interrupted in a stalled sync", e);
+            }
+        }
+        beginChange(mount);
+        if (failNextSync) {
+            failNextSync = false;
+            file.loseUnsynced(random);
+            throw new IOException("Input/output error");
+        }
+        file.sync();
+    }
+
+    synchronized long freeBytes() {
+        return capacity == Long.MAX_VALUE ? capacity : Math.max(0, capacity - usedBytes());
+    }
+
+    synchronized long secret() {
+        return random.nextLong();
+    }
+}
