@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What the disk holds of one replica at start.
  *
  * @param committed the last entry known to be committed: the end of a run, or the origin
- * @param tail every entry after that, in order
+ * @param tail every entry after that, in order, one list for each run
  * @param controls the newest committed {@link Control} entry, if there is one, then all those in the tail
  * @param tip the end of the log, or null if it is empty
  */
-public record SavedReplica(Promise promise, Position committed, List<Position> tail, List<Entry> controls,
+public record SavedReplica(Promise promise, Position committed, List<List<Position>> tail, List<Entry> controls,
         @Nullable Tip tip) {
     public static SavedReplica empty(Hash cluster, int shard, Promise promise) {
         return new SavedReplica(promise, Position.origin(cluster, shard), List.of(), List.of(), null);

@@ -58,10 +58,10 @@ public record Frame(Hash cluster, List<Message> messages) {
             case Ack m -> m.voice().write(m.synced().write(start(0, m, out).number(m.term())))
                     .number(m.resendAfter() + 1).bool(m.wantsProof()).number(m.echo());
             case Append m -> start(1, m, out).number(m.term()).list(m.runs(), Run::write);
-            case ShowTerm m -> m.proof().write(start(2, m, out));
+            case ShowTerm m -> m.proof().write(start(2, m, out).number(m.sent()));
             case Probe m -> start(3, m, out).number(m.id());
             case Canvass m -> m.ballot().write(start(4, m, out)).optional(m.tip(), Tip::write)
-                    .optional(m.tipTerm(), TermProof::write).optional(m.preVotes(), TermProof::write)
+                    .optional(m.tipTerm(), TermProof::write).optional(m.basis(), TermProof::write)
                     .number(m.directoryVersion());
             case Grant m -> m.vote().write(m.ballot().write(start(5, m, out)));
             case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
@@ -86,7 +86,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
                     in.bool(), in.number());
             case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, from -> Run.read(cluster, from)));
-            case 2 -> new ShowTerm(Shards.read(in), TermProof.read(in));
+            case 2 -> new ShowTerm(Shards.read(in), in.number(), TermProof.read(in));
             case 3 -> new Probe(Shards.read(in), in.number());
             case 4 -> new Canvass(Shards.read(in), Ballot.read(in), in.optional(Tip::read),
                     in.optional(TermProof::read), in.optional(TermProof::read), in.number());

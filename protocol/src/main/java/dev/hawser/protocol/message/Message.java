@@ -24,8 +24,12 @@ public sealed interface Message {
     /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
     record Append(int shard, long term, List<Run> runs) implements ForShard {}
 
-    /** A term's proof, shown to anyone behind. From that term's leader, it also asks where the receiver's log ends. */
-    record ShowTerm(int shard, TermProof proof) implements ForShard {}
+    /**
+     * A term's proof, shown to anyone behind. From that term's leader, it also asks for an ack.
+     *
+     * @param sent how far the leader thinks it has sent; a receiver that has less asks for the rest
+     */
+    record ShowTerm(int shard, long sent, TermProof proof) implements ForShard {}
 
     /**
      * The sender's last synced entry. It counts towards a commit only if that entry is of {@code term}.
@@ -45,11 +49,12 @@ public sealed interface Message {
      * Asks for a pre-vote or a vote.
      *
      * @param tip with {@code tipTerm}, the evidence for the ballot's last position; null for an empty log
-     * @param preVotes what allows a binding ballot
+     * @param basis for a binding ballot, its pre-votes; otherwise the proof of the term before, unless that is
+     *     {@code tipTerm}
      * @param directoryVersion the candidate's, if it is not sure; voters that know more refuse it
      */
     record Canvass(int shard, Ballot ballot, @Nullable Tip tip, @Nullable TermProof tipTerm,
-            @Nullable TermProof preVotes, long directoryVersion) implements ForShard {}
+            @Nullable TermProof basis, long directoryVersion) implements ForShard {}
 
     /** Answers a {@link Canvass}. */
     record Grant(int shard, Ballot ballot, Vote vote) implements ForShard {}

@@ -1,0 +1,170 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.message.Message.Ack;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's stream of entries to one member: straight from the flush while the member keeps up, and from the store
+ * when it does not. What it believes of the member only steers sending; commits come from the {@link Tally}.
+ */
+final class Feeder {
+    /** A member this close to the end will not hold up a commit for long. */
+    private static final int NEAR_ENTRIES = 256;
+
+    final int node;
+    private final Replica replica;
+    private final Role owner;
+    private final Host host;
+    private final Chain chain;
+    private final TermProof proof;
+
+    private long boot;
+    private @Nullable Voice voice;
+    private long sent;
+    private long matched;
+    /** The term of the member's last entry if that entry is not in this log, otherwise 0. */
+    private long divergedTerm;
+    private boolean loading;
+    private boolean proving;
+    private long rewoundTo = -1;
+    private long rewoundAt;
+    private long activeAt;
+
+    Feeder(Replica replica, TermProof proof, int node) {
+        this.replica = replica;
+        this.proof = proof;
+        this.node = node;
+        owner = replica.role();
+        host = replica.host;
+        chain = replica.chain;
+        boot = host.peers().boot(node);
+        sent = chain.last().index();
+        probe();
+    }
+
+    /** Sends a run just sealed, unless the member is still being sent earlier ones or its link is full. */
+    void offer(Message.Append append) {
+        Run run = append.runs().getFirst();
+        if (sent == run.first().index() - 1 && !loading && host.peers().hasRoom(node)) {
+            if (matched == sent) {
+                activeAt = host.now();
+            }
+            sent = run.last().index();
+            host.send(node, append);
+        } else {
+            load();
+        }
+    }
+
+    void onAck(Ack ack, boolean held) {
+        if (voice == null || voice.nonce() != ack.voice().nonce()) {
+            matched = 0;
+        }
+        voice = ack.voice();
+        if (held && ack.synced().index() > matched) {
+            matched = ack.synced().index();
+            divergedTerm = 0;
+            activeAt = host.now();
+        }
+        rewind(ack, held);
+        if (ack.wantsProof() && !proving) {
+            prove();
+        }
+    }
+
+    void rewind(Ack ack, boolean held) {
+        long after = held ? ack.synced().index() : ack.resendAfter();
+        // Each run that was in flight when the gap opened brings the same request.
+        boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.timing().retry();
+        if (ack.resendAfter() >= 0 && after <= chain.last().index() && !repeat) {
+            sent = after;
+            divergedTerm = held ? 0 : ack.synced().term();
+            rewoundTo = after;
+            rewoundAt = host.now();
+            load();
+        }
+    }
+
+    private void load() {
+        if (loading || sent >= chain.last().index() || !host.peers().healthy(node)) {
+            return;
+        }
+        loading = true;
+        long after = sent;
+        host.loadRuns(replica.shard, node, after + 1, divergedTerm, runs -> {
+            loading = false;
+            activeAt = host.now();
+            if (!owner.equals(replica.role()) || runs.isEmpty()) {
+                return;
+            }
+            if (sent == after) {
+                host.send(node, new Message.Append(replica.shard, replica.term(), runs));
+                sent = runs.getLast().last().index();
+                divergedTerm = runs.getLast().last().term() > divergedTerm ? 0 : divergedTerm;
+            }
+            load();
+        });
+    }
+
+    private void prove() {
+        Position position = chain.position(Math.min(matched, chain.committed().index()));
+        if (position != null && position.index() > 0) {
+            proving = true;
+            replica.checkpoint(position, checkpoint -> {
+                proving = false;
+                if (checkpoint != null) {
+                    host.send(node, new Message.Proven(replica.shard, checkpoint));
+                }
+            });
+        }
+    }
+
+    void tick() {
+        if (!host.peers().reachable(node)) {
+            return;
+        }
+        if (host.peers().boot(node) != boot) {
+            boot = host.peers().boot(node);
+            voice = null;
+            matched = 0;
+            sent = chain.last().index();
+            probe();
+        }
+        load();
+        boolean settled = matched == chain.last().index() && voice != null && voice.standing() == Standing.SURE;
+        if (!settled && !loading && host.now() - activeAt > host.timing().retry() && host.peers().hasRoom(node)) {
+            probe();
+        }
+    }
+
+    private void probe() {
+        activeAt = host.now();
+        host.send(node, new Message.ShowTerm(replica.shard, sent, proof));
+    }
+
+    @Nullable
+    Voice voice() {
+        return voice;
+    }
+
+    long matched() {
+        return matched;
+    }
+
+    /** Holds the newest roster, and nearly all that is committed. */
+    boolean isNear() {
+        return matched >= chain.reign().index() && matched + NEAR_ENTRIES >= chain.committed().index();
+    }
+
+    /** Healthy, sure and near: fit to lead, or to be counted on in a new majority. */
+    boolean isFit() {
+        return voice != null && voice.standing() == Standing.SURE && chain.roster().seats(node, voice.nonce())
+                && isNear() && host.peers().healthy(node);
+    }
+}

@@ -1,0 +1,201 @@
+package dev.hawser.consensus;
+
+import dev.hawser.consensus.Chain.Reign;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.message.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes entries from the term's leader, and asks for what is missing. Its {@link Watch} acts when there is none. */
+final class Follower implements Role {
+    /** An uncommitted tail this long is worth a checkpoint, without waiting for the acks ahead of it to match. */
+    private static final int LONG_TAIL = 2048;
+
+    private final Replica replica;
+    private final Host host;
+    private final Chain chain;
+    final Watch watch;
+
+    /** How far this log is known to match the leader's, while it does not yet reach the leader's term. */
+    private long agreed;
+    private boolean resendAsked;
+    private long proofAskedAt;
+    private long commitSeen = -1;
+    private long commitSeenAt;
+
+    Follower(Replica replica, @Nullable Campaign campaign) {
+        this.replica = replica;
+        host = replica.host;
+        chain = replica.chain;
+        watch = new Watch(replica, campaign);
+    }
+
+    @Nullable
+    Rejection onAppend(Peer from, Message.Append append) {
+        List<Run> runs = append.runs();
+        if (runs.getFirst().first().index() > chain.last().index() + 1) {
+            askResend(agreed());
+            return null;
+        }
+        int known = 0;
+        while (known < runs.size() && chain.holds(runs.get(known).last().position())) {
+            known++;
+        }
+        List<Run> fresh = runs.subList(known, runs.size());
+        Rejection rejection = fresh.isEmpty() ? null : check(from, fresh);
+        if (rejection != null) {
+            return rejection;
+        }
+        watch.heardLeader();
+        if (fresh.isEmpty()) {
+            replica.ackSoon();
+        } else if (!host.canAppend() && fresh.stream().anyMatch(run -> run.first().body() instanceof Batch)) {
+            return null;
+        }
+        agreed = Math.max(agreed, runs.getLast().last().index());
+        for (Run run : fresh) {
+            replica.append(run);
+        }
+        if (chain.last().index() - Math.max(chain.committed().index(), proofAskedAt) > LONG_TAIL) {
+            askProof();
+        }
+        return null;
+    }
+
+    private @Nullable Rejection check(Peer from, List<Run> runs) {
+        Entry first = runs.getFirst().first();
+        Position before = chain.position(first.index() - 1);
+        if (before == null || !first.follows(before)) {
+            askResend(agreed() < first.index() - 1 ? agreed() : chain.committed().index());
+            return Rejection.BROKEN_CHAIN;
+        }
+        if (first.index() <= chain.last().index()) {
+            Rejection conflict = checkReplacement(from, runs);
+            if (conflict != null) {
+                return conflict;
+            }
+        }
+        Reign reign = chain.reignAt(before.index());
+        for (Run run : runs) {
+            if (run.first().term() == replica.term() && run.seal().node() != from.node()) {
+                return Rejection.NOT_LEADER;
+            }
+            Rejection rejection = Succession.check(reign, before, run, host.membership());
+            if (rejection != null) {
+                return rejection;
+            }
+            if (run.first().body() instanceof Control control) {
+                reign = Reign.of(run.first(), control);
+            }
+            before = run.last().position();
+        }
+        return null;
+    }
+
+    /** Entries give way only to a chain that reaches a later term than theirs: its election proves them uncommitted. */
+    private @Nullable Rejection checkReplacement(Peer from, List<Run> runs) {
+        Run run = runs.getFirst();
+        long before = run.first().index() - 1;
+        for (Entry theirs : run.entries()) {
+            Position mine = chain.position(theirs.index());
+            if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
+                    && mine.term() == replica.term() && run.seal().node() == from.node()) {
+                if (chain.canCutAfter(before) && wasSealedByStolenKey(from)) {
+                    return null;
+                }
+                replica.distrust(run.seal());
+                if (replica.distrusts(from.node(), from.keyRank())) {
+                    watch.dismissLeader();
+                }
+                replica.observer.equivocated(run, theirs.index());
+                return Rejection.EQUIVOCATION;
+            }
+        }
+        if (!chain.canCutAfter(before) || chain.holds(run.first().position())) {
+            return Rejection.CONFLICT;
+        }
+        if (runs.getLast().last().term() <= chain.last().term()) {
+            askResend(before);
+            return Rejection.CONFLICT;
+        }
+        return null;
+    }
+
+    /** A retired key's holder may have fed this replica before it knew. The leader's newer key overrules that. */
+    private boolean wasSealedByStolenKey(Peer leader) {
+        Tip tip = chain.tip();
+        return tip != null && tip.seal().signer().rank() < Math.min(leader.keyRank(),
+                host.membership().keyFloor(leader.node()));
+    }
+
+    /** The leader asks where this log ends, having sent everything through {@code sent}. */
+    void onProbe(long sent) {
+        watch.heardLeader();
+        if (agreed() < sent) {
+            askResend(agreed());
+        } else {
+            replica.ackSoon();
+        }
+    }
+
+    private long agreed() {
+        return chain.last().term() == replica.term()
+                ? chain.last().index()
+                : Math.max(agreed, chain.committed().index());
+    }
+
+    private void askResend(long after) {
+        if (!resendAsked && host.canAppend()) {
+            resendAsked = true;
+            int leader = replica.leader();
+            host.afterSync(() -> {
+                resendAsked = false;
+                host.send(leader, replica.ack(after, false, 0));
+            });
+        }
+    }
+
+    private void askProof() {
+        proofAskedAt = chain.last().index();
+        host.send(replica.leader(), replica.ack(-1, true, 0));
+    }
+
+    @Nullable
+    Rejection onResign(Message.Resign resign) {
+        watch.leaderResigned(resign.successor());
+        return null;
+    }
+
+    @Nullable
+    Rejection onGrant(Message.Grant grant) {
+        watch.onGrant(grant);
+        return null;
+    }
+
+    @Override
+    public boolean isLed() {
+        return watch.isLed();
+    }
+
+    @Override
+    public boolean tick() {
+        long commit = chain.committed().index();
+        if (commit != commitSeen || commit == chain.last().index()) {
+            commitSeen = commit;
+            commitSeenAt = host.now();
+        } else if (host.now() - commitSeenAt > host.timing().retry() && isLed()) {
+            // Acks were lost, or only the leader can be reached.
+            commitSeenAt = host.now();
+            replica.broadcast(new Message.Probe(replica.shard, 0));
+            askProof();
+        }
+        return watch.tick();
+    }
+}

@@ -1,0 +1,62 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Membership;
+import dev.hawser.protocol.quorum.Promise;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The node around a replica. Everything is called on the event loop, callbacks included, and nothing blocks. */
+public interface Host {
+    int self();
+
+    Membership membership();
+
+    Peers peers();
+
+    Timing timing();
+
+    /** Nanoseconds on a monotonic clock. It drives timers; no safety rule reads it. */
+    long now();
+
+    long random();
+
+    /** Sends with the next flush. Messages to one node keep their order, and may be lost. */
+    void send(int node, Message message);
+
+    /** Seals a statement with the next flush's one signature. */
+    void seal(Hash statement, Consumer<Seal> then);
+
+    /** Asks for one call of {@link Replica#flush()} at the start of the next flush. */
+    void flushSoon(Replica replica);
+
+    /** Stores a run, dropping the shard's entries from its first index on. */
+    void append(Run run);
+
+    /** Whether there is disk space for entries. */
+    boolean canAppend();
+
+    void save(int shard, Promise promise);
+
+    /** Runs the task once everything appended or saved so far is durable. */
+    void afterSync(Runnable task);
+
+    /** The position of a stored entry, or null if it cannot be read. */
+    @Nullable
+    Position storedPosition(int shard, long index);
+
+    /**
+     * Reads a batch of runs for a node that is behind, when its link has room. The batch is empty if the read failed.
+     *
+     * @param pastTerm read on until an entry of a later term than this, even past the usual size
+     */
+    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then);
+
+    /** Whether a leader may hand a shard over now. Rationed, so that hundreds of shards do not pause together. */
+    boolean mayHandOver();
+}

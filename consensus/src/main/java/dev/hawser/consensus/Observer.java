@@ -1,0 +1,23 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Checkpoint;
+
+/** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
+public interface Observer {
+    /** Everything through this position, the end of a run, is committed. */
+    void committed(Position position);
+
+    /** The leader, this replica's role or its standing may have changed. */
+    void changed();
+
+    /** As leader: a new generation has taken over, and the directory does not know yet. */
+    void settled(Checkpoint checkpoint);
+
+    /** The leader sealed this run, and also the different entry that this replica holds at {@code index}. */
+    void equivocated(Run run, long index);
+
+    /** Another incarnation of this node has taken its seat: two processes may be running with one identity. */
+    void displaced();
+}

@@ -1,0 +1,22 @@
+package dev.hawser.consensus;
+
+/** What the liveness lane says of other nodes, and of this one. It steers timers; nothing commits on its word. */
+public interface Peers {
+    /** Whether each of the two nodes hears the other. */
+    boolean reachable(int node);
+
+    /** Reachable, with a working disk and event loop. */
+    boolean healthy(int node);
+
+    /** Whether the node says that it leads the shard. */
+    boolean leads(int node, int shard);
+
+    /** Changes whenever the node restarts. */
+    long boot(int node);
+
+    /** Whether the link to the node has room for entries. */
+    boolean hasRoom(int node);
+
+    /** Whether an operator's signed statement, checked here, vouches for this incarnation. */
+    boolean vouched(int node, long nonce);
+}

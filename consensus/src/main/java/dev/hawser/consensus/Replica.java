@@ -1,0 +1,416 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.message.Message.Ack;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vote;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in one shard: Raft in which no number is taken on trust. It does no I/O and has no clock, thread or
+ * random source of its own. This class holds the term, the standing and the commit; the roles do the rest.
+ */
+public final class Replica {
+    final int shard;
+    final Host host;
+    final Observer observer;
+    final Chain chain;
+    final Checkpoints checkpoints = new Checkpoints(this);
+    private final ReadRounds reads = new ReadRounds(this);
+    private final Runnable onSynced = this::synced;
+
+    private Promise promise;
+    private long term;
+    private Voice voice;
+    private Role role;
+    private Tally tally;
+    private Quorum quorum;
+    /** The key, and all older ones of that node, caught signing two entries for one place. */
+    private @Nullable Peer distrusted;
+    private boolean flushAsked;
+    private boolean ackOwed;
+
+    /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
+    public Replica(int shard, Host host, Observer observer, SavedReplica saved, long nonce) {
+        this.shard = shard;
+        this.host = host;
+        this.observer = observer;
+        chain = new Chain(shard, host, saved);
+        promise = saved.promise();
+        Control newest = chain.reign().control();
+        if (newest != null && chain.last().term() > promise.term()) {
+            promise = new Promise(newest.proof(), 0, promise.blank());
+        }
+        term = promise.term();
+        voice = new Voice(nonce, promise.blank() ? Standing.BLANK : Standing.UNSURE);
+        tally = new Tally(chain);
+        quorum = new Quorum(chain.roster());
+        role = new Follower(this, null);
+    }
+
+    /** Acts on a peer's message, or returns why not, having changed nothing. */
+    public @Nullable Rejection receive(Verified verified) {
+        Peer from = verified.from();
+        if (distrusts(from.node(), from.keyRank())) {
+            return Rejection.EQUIVOCATION;
+        }
+        return switch (verified.message()) {
+            case Ack ack -> onAck(from.node(), ack);
+            case Message.Append append -> fromLeader(from.node(), append.term(), now -> now.onAppend(from, append));
+            case Message.Resign resign -> fromLeader(from.node(), resign.term(), now -> now.onResign(resign));
+            case Message.ShowTerm show -> onShowTerm(from.node(), show);
+            case Message.Canvass canvass -> Voter.onCanvass(this, canvass);
+            case Message.Grant grant -> role instanceof Follower follower ? follower.onGrant(grant) : null;
+            case Message.Probe probe -> {
+                host.send(from.node(), ack(-1, false, probe.id()));
+                yield null;
+            }
+            case Message.AskAttest ask -> checkpoints.onAsk(from.node(), ask.claim());
+            case Message.Attest attest -> checkpoints.onAttest(attest.claim(), attest.seal());
+            case Message.Proven proven -> onProven(proven.checkpoint().claim().position());
+            default -> Rejection.MALFORMED;
+        };
+    }
+
+    private @Nullable Rejection fromLeader(int from, long claimedTerm, Function<Follower, @Nullable Rejection> action) {
+        if (claimedTerm != term) {
+            return wrongTerm(from, claimedTerm);
+        }
+        return role instanceof Follower follower && leader() == from ? action.apply(follower) : Rejection.NOT_LEADER;
+    }
+
+    /** Shows a sender that is behind the proof that it lacks. */
+    Rejection wrongTerm(int from, long claimedTerm) {
+        TermProof proof = promise.proof();
+        if (claimedTerm > term || proof == null) {
+            return Rejection.UNPROVEN_TERM;
+        }
+        host.send(from, new Message.ShowTerm(shard, 0, proof));
+        return Rejection.STALE_TERM;
+    }
+
+    private @Nullable Rejection onAck(int from, Ack ack) {
+        if (ack.term() != term) {
+            return wrongTerm(from, ack.term());
+        }
+        Position synced = ack.synced();
+        boolean ofThisTerm = synced.term() == term;
+        boolean ahead = synced.index() > chain.last().index();
+        boolean news = synced.index() > chain.committed().index();
+        boolean held = (news || role instanceof Leader) && chain.holds(synced);
+        if (role instanceof Leader leader) {
+            if (ofThisTerm && !held) {
+                leader.resend(from, ack, false);
+                return Rejection.FALSE_ACK;
+            }
+            leader.onAck(from, ack, held);
+        } else if (ofThisTerm && news && !ahead && !held && chain.last().term() == term) {
+            return Rejection.FALSE_ACK;
+        }
+        if (ofThisTerm && news && chain.roster().member(from) != null) {
+            if (held) {
+                tally.matched(from, synced.index(), ack.voice());
+                deriveCommit();
+            } else if (ahead) {
+                tally.ahead(from, ack);
+            }
+        }
+        if (ack.echo() != 0) {
+            reads.onEcho(from, ack);
+        }
+        return null;
+    }
+
+    private @Nullable Rejection onShowTerm(int from, Message.ShowTerm show) {
+        long shown = show.proof().ballot().term();
+        Rejection rejection = shown < term ? wrongTerm(from, shown) : learn(show.proof());
+        if (rejection == null && leader() == from && role instanceof Follower follower) {
+            follower.onProbe(show.sent());
+        }
+        return rejection;
+    }
+
+    /** Moves to a proof's term, or learns who leads this one. */
+    @Nullable
+    Rejection learn(TermProof proof) {
+        Ballot ballot = proof.ballot();
+        if (ballot.term() < term || (ballot.term() == term && (leader() != 0 || !ballot.binding()))) {
+            return null;
+        }
+        // Any later leader holds all that is committed here, so its voters and their keys are no older than these.
+        Roster roster = chain.committedRoster();
+        if (ballot.electorate().generation() < roster.generation()) {
+            return Rejection.NOT_MEMBER;
+        }
+        for (Vote vote : proof.votes()) {
+            if (roster.member(vote.seal().node()) != null && !roster.honours(vote.seal())) {
+                return Rejection.RETIRED_KEY;
+            }
+        }
+        adopt(proof, ballot.term() == term ? promise.votedFor() : 0);
+        become(new Follower(this, null));
+        return null;
+    }
+
+    void adopt(TermProof proof, int votedFor) {
+        if (proof.ballot().term() > term) {
+            term = proof.ballot().term();
+            tally = new Tally(chain);
+        }
+        save(new Promise(proof, votedFor, promise.blank()));
+    }
+
+    void save(Promise changed) {
+        promise = changed;
+        host.save(shard, changed);
+    }
+
+    void become(Role next) {
+        role = next;
+        observer.changed();
+    }
+
+    private @Nullable Rejection onProven(Position position) {
+        if (position.index() <= chain.last().index() && chain.holds(position)) {
+            commit(position.index());
+        }
+        return null;
+    }
+
+    /** Adds a checked run to the log. */
+    void append(Run run) {
+        Roster before = chain.roster();
+        long lastBefore = chain.last().index();
+        chain.append(run, onSynced);
+        if (run.first().index() <= lastBefore) {
+            tally = new Tally(chain);
+        }
+        if (run.first().body() instanceof Control || run.first().index() <= lastBefore) {
+            quorum = new Quorum(chain.roster());
+            if (before.seats(host.self(), voice.nonce()) && !chain.roster().seats(host.self(), voice.nonce())) {
+                giveUpSeat();
+            }
+        }
+        tally.catchUp();
+        deriveCommit();
+    }
+
+    /** Another incarnation may have promised things in this one's name, so this one starts over as unsure. */
+    private void giveUpSeat() {
+        Roster.Member seat = chain.roster().member(host.self());
+        if (seat != null && voice.standing() == Standing.SURE) {
+            observer.displaced();
+        }
+        speakAs(new Voice(host.random(), promise.blank() ? Standing.BLANK : Standing.UNSURE));
+    }
+
+    private void synced() {
+        ackSoon();
+        countOwnAck();
+        checkpoints.answerDeferred();
+        reviewStanding();
+    }
+
+    private void countOwnAck() {
+        if (chain.synced().term() == term) {
+            tally.matched(host.self(), chain.synced().index(), voice);
+            deriveCommit();
+        }
+    }
+
+    private void deriveCommit() {
+        commit(tally.committable(quorum, host.peers()));
+    }
+
+    private void commit(long index) {
+        if (chain.commit(index)) {
+            observer.committed(chain.committed());
+            reviewStanding();
+            reads.review();
+            checkpoints.answerDeferred();
+            if (role instanceof Leader leader) {
+                leader.onCommit();
+            }
+        }
+    }
+
+    private void reviewStanding() {
+        if (voice.standing() == Standing.SURE) {
+            return;
+        }
+        Chain.Reign admitting = chain.committedReign();
+        if (admitting.control() != null && admitting.roster().seats(host.self(), voice.nonce())
+                && chain.synced().index() >= admitting.index()
+                && host.membership().version() >= admitting.control().directoryVersion()) {
+            if (promise.blank()) {
+                save(promise.withBlank(false));
+            }
+            speakAs(new Voice(voice.nonce(), Standing.SURE));
+        }
+    }
+
+    private void speakAs(Voice changed) {
+        voice = changed;
+        ackSoon();
+        countOwnAck();
+        observer.changed();
+    }
+
+    /** Applies an operator's checked statement about the boot that drew {@code nonce}. Returns whether it applied. */
+    public boolean vouch(long nonce, boolean acceptLoss) {
+        if (acceptLoss && voice.standing() == Standing.BLANK) {
+            save(promise.withBlank(false));
+            speakAs(new Voice(voice.nonce(), Standing.UNSURE));
+            return true;
+        }
+        if (!acceptLoss && voice.standing() == Standing.UNSURE && voice.nonce() == nonce) {
+            speakAs(new Voice(nonce, Standing.VOUCHED));
+            return true;
+        }
+        return false;
+    }
+
+    /** Tells every member, with the next flush, how far this replica has synced. */
+    void ackSoon() {
+        ackOwed = true;
+        flushSoon();
+    }
+
+    void flushSoon() {
+        if (!flushAsked) {
+            flushAsked = true;
+            host.flushSoon(this);
+        }
+    }
+
+    /** Says all that has gathered since the last flush. */
+    public void flush() {
+        flushAsked = false;
+        if (role instanceof Leader leader) {
+            leader.flush();
+        }
+        reads.flush();
+        if (ackOwed) {
+            ackOwed = false;
+            Ack ack = ack(-1, false, 0);
+            broadcast(ack);
+            // A replica far behind has yet to read the roster that names its leader.
+            if (leader() != 0 && chain.roster().member(leader()) == null) {
+                host.send(leader(), ack);
+            }
+        }
+    }
+
+    Ack ack(long resendAfter, boolean wantsProof, long echo) {
+        return new Ack(shard, term, chain.synced(), voice, resendAfter, wantsProof, echo);
+    }
+
+    void broadcast(Message message) {
+        for (Roster.Member member : chain.roster().members()) {
+            if (member.node() != host.self()) {
+                host.send(member.node(), message);
+            }
+        }
+    }
+
+    /** Runs the timers, and returns whether they need to run again soon. */
+    public boolean tick() {
+        reviewStanding();
+        reads.tick();
+        checkpoints.tick();
+        return role.tick();
+    }
+
+    /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */
+    public boolean takesProposals() {
+        return role instanceof Leader leader && leader.takesProposals();
+    }
+
+    /** Gives a batch its place. It is committed only if {@link Chain#holds} that position once the commit passes it. */
+    public Position propose(Batch batch) {
+        Invariant.check(takesProposals(), "only a ready leader proposes");
+        return ((Leader) role).propose(batch);
+    }
+
+    /** Runs the task once this replica has committed everything committed anywhere before this call, or never. */
+    public void whenFresh(Runnable task) {
+        reads.add(task);
+    }
+
+    /** Gathers a checkpoint on a position that is committed here. The result is null if no majority signed in time. */
+    public void checkpoint(Position position, Consumer<@Nullable Checkpoint> then) {
+        checkpoints.gather(position, then);
+    }
+
+    void distrust(Seal seal) {
+        distrusted = new Peer(seal.node(), seal.signer().rank());
+    }
+
+    boolean distrusts(int node, long keyRank) {
+        return distrusted != null && distrusted.node() == node && keyRank <= distrusted.keyRank();
+    }
+
+    /** The proven leader of the current term, which may since have died, or 0. */
+    public int leader() {
+        TermProof proof = promise.proof();
+        return proof != null && proof.ballot().binding() ? proof.ballot().candidate() : 0;
+    }
+
+    public boolean leads() {
+        return role instanceof Leader;
+    }
+
+    /** Whether {@link #leader()} seems to be at work. */
+    public boolean isLed() {
+        return role.isLed();
+    }
+
+    /** Whether this replica may answer clients: it is sure, and not on its way out of the shard. */
+    public boolean answers() {
+        Roster roster = chain.committedRoster();
+        return voice.standing() == Standing.SURE
+                && (!roster.joint() || roster.incoming().contains(host.self()) || leads());
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public Voice voice() {
+        return voice;
+    }
+
+    public Chain chain() {
+        return chain;
+    }
+
+    public Promise promise() {
+        return promise;
+    }
+
+    Role role() {
+        return role;
+    }
+
+    Quorum quorum() {
+        return quorum;
+    }
+}

@@ -1,0 +1,10 @@
+package dev.hawser.consensus;
+
+/** What a replica does in its current term. A new term or role is a new object, so no field outlives its meaning. */
+sealed interface Role permits Follower, Leader {
+    /** Runs the timers, and returns whether they need to run again soon. */
+    boolean tick();
+
+    /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
+    boolean isLed();
+}

@@ -1,0 +1,169 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the term's leader is still at work, and when to stand in its place. */
+final class Watch {
+    private static final int MAX_BACKOFF_STEPS = 3;
+
+    private final Replica replica;
+    private final Host host;
+
+    private @Nullable Campaign campaign;
+    private long heardAt;
+    private boolean dismissed;
+    private boolean led;
+    /** Whether {@code standAt} is set: there is no leader, and an election could be won. */
+    private boolean waiting;
+    private long standAt;
+    private boolean yielded;
+    private int failures;
+    /** A pre-vote request that came just before this replica noticed the leader's end for itself. */
+    private Message.@Nullable Canvass deferred;
+    private long deferredAt;
+
+    Watch(Replica replica, @Nullable Campaign campaign) {
+        this.replica = replica;
+        this.campaign = campaign;
+        host = replica.host;
+        heardAt = host.now();
+        if (replica.term() > 0) {
+            // An election may be under way, and its winner not yet in anyone's pulse.
+            holdUntil(host.now() + host.timing().failure() + jitter());
+        }
+    }
+
+    boolean isLed() {
+        int leader = replica.leader();
+        Peers peers = host.peers();
+        return leader != 0 && leader != host.self() && !dismissed && peers.healthy(leader)
+                && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
+    }
+
+    void heardLeader() {
+        heardAt = host.now();
+        campaign = null;
+    }
+
+    void dismissLeader() {
+        dismissed = true;
+    }
+
+    void leaderResigned(int successor) {
+        dismissLeader();
+        noteLed(false);
+        if (successor == host.self()) {
+            stand();
+        } else if (successor != 0) {
+            holdUntil(host.now() + host.timing().retry() + rank() * host.timing().stagger());
+        }
+    }
+
+    void defer(Message.Canvass canvass) {
+        deferred = canvass;
+        deferredAt = host.now();
+    }
+
+    /** Gives a candidate that this replica has backed time to win, once, so that a hopeless one cannot starve it. */
+    void backed() {
+        if (!yielded) {
+            yielded = true;
+            holdUntil(host.now() + host.timing().retry() + rank() * host.timing().stagger());
+        }
+    }
+
+    void onGrant(Message.Grant grant) {
+        if (campaign != null) {
+            campaign.count(grant.ballot(), grant.vote());
+        }
+    }
+
+    boolean runs(Campaign running) {
+        return running.equals(campaign);
+    }
+
+    boolean tick() {
+        noteLed(isLed());
+        if (led) {
+            return false;
+        }
+        if (!couldWin()) {
+            waiting = false;
+            return false;
+        }
+        if (!waiting) {
+            // Without a sure majority everyone must vote, which after a restart is slow, so the gaps are wider.
+            holdUntil(host.now() + rank() * (isSure() ? host.timing().stagger() : host.timing().failure()));
+        }
+        if (host.now() - standAt >= 0) {
+            stand();
+        }
+        return failures < MAX_BACKOFF_STEPS;
+    }
+
+    private void noteLed(boolean now) {
+        if (now) {
+            campaign = null;
+            waiting = false;
+            yielded = false;
+            failures = 0;
+        }
+        if (now != led) {
+            led = now;
+            replica.observer.changed();
+        }
+        Message.Canvass canvass = deferred;
+        if (!now && canvass != null) {
+            deferred = null;
+            if (host.now() - deferredAt < host.timing().retry()) {
+                Voter.onCanvass(replica, canvass);
+            }
+        }
+    }
+
+    private void stand() {
+        if (!replica.chain.roster().isVoter(host.self())) {
+            return;
+        }
+        long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
+        holdUntil(host.now() + wait + jitter());
+        campaign = new Campaign(replica);
+        campaign.start();
+    }
+
+    private boolean couldWin() {
+        Peers peers = host.peers();
+        Quorum quorum = replica.quorum();
+        return replica.chain.roster().isVoter(host.self()) && peers.healthy(host.self())
+                && quorum.isMajority(peers::healthy) && (isSure() || quorum.isEveryone(peers::reachable));
+    }
+
+    private boolean isSure() {
+        return replica.voice().standing().compareTo(Standing.VOUCHED) >= 0;
+    }
+
+    /** How many working voters are preferred to this one. Successors stand in turn, so that votes do not split. */
+    private int rank() {
+        Roster roster = replica.chain.roster();
+        int rank = 0;
+        for (int node : roster.joint() ? Roster.nodesOf(roster.incoming(), roster.voters()) : roster.voters()) {
+            if (node == host.self()) {
+                break;
+            }
+            rank += host.peers().healthy(node) && (node != replica.leader() || !isSure()) ? 1 : 0;
+        }
+        return rank;
+    }
+
+    private void holdUntil(long time) {
+        waiting = true;
+        standAt = time;
+    }
+
+    private long jitter() {
+        return Math.floorMod(host.random(), host.timing().retry());
+    }
+}
