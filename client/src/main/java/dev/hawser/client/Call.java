@@ -1,0 +1,161 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to an answer, over however many attempts. Once submitted, only its lane touches it. */
+final class Call {
+    static final int NO_SHARD = -1;
+
+    final Request request;
+    /** The only node that may answer, or 0. */
+    final int pinned;
+    /** What this call takes from the client's memory budget. */
+    final int bytes;
+    final long startedAt = System.nanoTime();
+    final long deadline;
+    final Consumer<Reply> onReply;
+
+    /** The same on every link, since a call is never unanswered twice on one. */
+    long id;
+    int shard = NO_SHARD;
+    /** The node to try next, or 0. */
+    int hint;
+    int lastNode;
+    int attempts;
+    /** Hints followed since the last pause. */
+    int hops;
+    long sentAt;
+    long wakeAt;
+    boolean done;
+    /** The link whose answer the call is waiting for. */
+    @Nullable
+    Link active;
+    /** The lookup that the call is waiting for. */
+    @Nullable
+    Call lookup;
+    /** Why the last attempt came to nothing. */
+    Reply.@Nullable Failure setback;
+    @Nullable
+    Call older;
+    @Nullable
+    Call newer;
+
+    /** Links that were too slow to wait for, but may still answer. */
+    private List<Link> abandoned = List.of();
+    private boolean mayHaveRun;
+
+    Call(Request request, int pinned, int bytes, long timeoutNanos, Consumer<Reply> onReply) {
+        this.request = request;
+        this.pinned = pinned;
+        this.bytes = bytes;
+        this.deadline = startedAt + timeoutNanos + holdNanos();
+        this.onReply = onReply;
+    }
+
+    boolean isAppend() {
+        return request instanceof Request.Append;
+    }
+
+    /** Whether it is safe to send again when an attempt may have run. Event ids make an append so. */
+    boolean repeatable() {
+        return !(request instanceof Request.Call);
+    }
+
+    /** How long a healthy node may keep the request on purpose. */
+    long holdNanos() {
+        return request instanceof Request.Feed feed ? TimeUnit.MILLISECONDS.toNanos(feed.waitMillis()) : 0;
+    }
+
+    /** Whether a reply that is not a refusal is of the kind that the request asks for. */
+    boolean fits(Reply reply) {
+        return (request instanceof Request.Append && reply instanceof Reply.Appended)
+                || (request instanceof Request.Read && reply instanceof Reply.Page)
+                || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
+                || (request instanceof Request.Locate && reply instanceof Reply.Located)
+                || (request instanceof Request.Routes && reply instanceof Reply.Routes)
+                || (request instanceof Request.Call && reply instanceof Reply.Result);
+    }
+
+    void abandonActive() {
+        if (active != null) {
+            if (abandoned.isEmpty()) {
+                abandoned = new ArrayList<>(2);
+            }
+            abandoned.add(active);
+            active = null;
+        }
+    }
+
+    /** Ends the attempt on a link, and returns whether it was the one being waited for. */
+    boolean attemptEnded(Link link, boolean outcomeUnknown) {
+        mayHaveRun |= outcomeUnknown;
+        if (link.equals(active)) {
+            active = null;
+            return true;
+        }
+        abandoned.remove(link);
+        return false;
+    }
+
+    /** Goes back to waiting for an abandoned attempt on this link, if there is one. */
+    boolean resume(Link link) {
+        return !abandoned.isEmpty() && abandoned.remove(link);
+    }
+
+    /** Stops listening for answers, and returns the reply that the caller may be given for this last one. */
+    Reply conclude(Reply reply) {
+        done = true;
+        abandonActive();
+        for (int i = 0; i < abandoned.size(); i++) {
+            abandoned.get(i).forget(this);
+            mayHaveRun = true;
+        }
+        if (!(reply instanceof Reply.Failure failure)) {
+            return reply;
+        }
+        boolean writes = isAppend() || !repeatable();
+        if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+            return writes ? failure : Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message());
+        }
+        if (writes && mayHaveRun && !provesNeverWritten(failure)) {
+            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, isAppend()
+                    ? "the events may or may not be saved; send them again with the same ids. Cause: "
+                            + failure.message()
+                    : "the operation may or may not have run. Cause: " + failure.message());
+        }
+        return failure.code() == ErrorCode.MISROUTED
+                ? new Reply.Failure(ErrorCode.UNAVAILABLE, failure.message(), failure.tryNode(), 0)
+                : failure;
+    }
+
+    /**
+     * A node recognises a repeat before anything else, so a conflict shows the events absent. They also cannot commit
+     * later, unless the stream has yet to reach the expected version: a delayed attempt could still meet it there.
+     */
+    private boolean provesNeverWritten(Reply.Failure failure) {
+        return request instanceof Request.Append append && (failure.code() == ErrorCode.ID_CONFLICT
+                || (failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() > append.expectedVersion()));
+    }
+
+    /** What to report when the deadline has passed: the last refusal, unless a node has the request. */
+    Reply.Failure timedOut() {
+        Call waiting = lookup == null ? this : lookup;
+        String after = "gave up after " + TimeUnit.NANOSECONDS.toMillis(deadline - startedAt) + " ms: ";
+        Reply.Failure last = waiting.setback;
+        if (last == null) {
+            return Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    after + (waiting.active == null
+                            ? "no node could take the request"
+                            : waiting.active + " did not answer"));
+        }
+        return Reply.Failure.of(last.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : last.code(),
+                after + last.message());
+    }
+}

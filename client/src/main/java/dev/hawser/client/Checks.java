@@ -1,0 +1,78 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses, before it is sent, a request that no node would take. One bad request must not cost a shared connection. */
+final class Checks {
+    private static final int TEXT_CHARS = 1024;
+    private static final int CALL_BYTES = 3 << 20;
+    /** Roughly what the objects around a request, or around one event, take. */
+    private static final int OVERHEAD_BYTES = 256;
+
+    private Checks() {}
+
+    static Reply.@Nullable Failure refusal(Request request) {
+        if (request.key().length() > TEXT_CHARS) {
+            return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "the key is too long to be a Hawser key");
+        }
+        String problem = null;
+        if (request instanceof Request.Append append) {
+            problem = append.expectedVersion() == Request.Append.ANY_VERSION
+                    ? null
+                    : number("expected version", append.expectedVersion());
+            problem = either(problem, name("tenant name", append.tenant()));
+            if (problem == null) {
+                return Limits.check(append);
+            }
+        } else if (request instanceof Request.Read read) {
+            if (read.token() != null && read.token().length() > TEXT_CHARS) {
+                return Reply.Failure.of(ErrorCode.BAD_TOKEN, "the token is too long to be a commit token");
+            }
+            problem = either(either(name("tenant name", read.tenant()), name("stream name", read.stream())),
+                    either(number("first version", read.from()), number("limit", read.limit())));
+        } else if (request instanceof Request.Feed feed) {
+            problem = either(either(name("tenant name", feed.tenant()), name("stream name", feed.stream())),
+                    either(either(number("shard", feed.shard()), number("position", feed.after())),
+                            either(number("limit", feed.limit()), number("wait", feed.waitMillis()))));
+        } else if (request instanceof Request.Locate locate) {
+            problem = name("tenant name", locate.tenant());
+        } else if (request instanceof Request.Call call) {
+            if (call.body().length > CALL_BYTES) {
+                return Reply.Failure.of(ErrorCode.TOO_LARGE,
+                        "an operation takes at most " + CALL_BYTES + " bytes, and this one has " + call.body().length);
+            }
+            problem = name("operation", call.operation());
+        }
+        return problem == null ? null : Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+    }
+
+    /** The memory that a request which passed {@link #refusal} holds until it is answered. */
+    static int bytes(Request request) {
+        int bytes = 2 * OVERHEAD_BYTES;
+        if (request instanceof Request.Append append) {
+            for (int i = 0; i < append.events().size(); i++) {
+                bytes += OVERHEAD_BYTES + append.events().get(i).data().length;
+            }
+        } else if (request instanceof Request.Call call) {
+            bytes += call.body().length;
+        }
+        return bytes;
+    }
+
+    private static @Nullable String name(String what, @Nullable String name) {
+        return name == null ? null : Limits.nameProblem(what, name);
+    }
+
+    private static @Nullable String number(String what, long value) {
+        return value >= 0 && value < WireReader.MAX_NUMBER ? null : "the " + what + " cannot be " + value;
+    }
+
+    private static @Nullable String either(@Nullable String first, @Nullable String second) {
+        return first != null ? first : second;
+    }
+}

@@ -1,0 +1,223 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a Hawser cluster. It is thread-safe: make one and share it.
+ *
+ * <p>Every operation has an asynchronous form, whose future fails with a {@link HawserException}, and a blocking form,
+ * which throws it. Futures complete on the client's I/O threads, so what depends on them must not block.
+ *
+ * <p>The client finds leaders and retries by itself until the deadline. A failed append wrote nothing, unless the
+ * failure is an {@link OutcomeUnknownException}.
+ */
+public final class HawserClient implements AutoCloseable {
+    private final Lanes lanes;
+    private final String key;
+    private final long timeoutNanos;
+    private final int node;
+
+    private HawserClient(Lanes lanes, String key, long timeoutNanos, int node) {
+        this.lanes = lanes;
+        this.key = key;
+        this.timeoutNanos = timeoutNanos;
+        this.node = node;
+    }
+
+    public static HawserClient connect(Profile profile) {
+        return connect(profile, ClientOptions.defaults());
+    }
+
+    /** Returns at once: each node is dialled when a request first needs it. */
+    public static HawserClient connect(Profile profile, ClientOptions options) {
+        SslContext tls = profile.tls();
+        return open(profile.cluster(), profile.seeds(), () -> tls, options).withKey(profile.key());
+    }
+
+    /**
+     * A client with no credential and no seeds, for a server that passes on its callers' requests with {@link #send}.
+     *
+     * @param tls asked for each new connection, so that certificates can change
+     * @param options must name a source of routes
+     */
+    public static HawserClient forwarding(String cluster, Supplier<SslContext> tls, ClientOptions options) {
+        if (options.routes() == null) {
+            throw new IllegalArgumentException(
+                    "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
+        }
+        return open(cluster, List.of(), tls, options);
+    }
+
+    private static HawserClient open(String cluster, List<String> seeds, Supplier<SslContext> tls,
+            ClientOptions options) {
+        Shared shared = new Shared(cluster, seeds, tls, options, new Locations(), new AtomicLong());
+        return new HawserClient(new Lanes(shared), "", options.timeout().toNanos(), 0);
+    }
+
+    /** The cluster's id, in hex. */
+    public String cluster() {
+        return lanes.cluster();
+    }
+
+    /** The credential that this client puts in its requests. */
+    public String key() {
+        return key;
+    }
+
+    /** A view that shares this client's connections, under another credential. */
+    public HawserClient withKey(String credential) {
+        return new HawserClient(lanes, credential, timeoutNanos, node);
+    }
+
+    /** A view that shares this client's connections, with another deadline for each call. */
+    public HawserClient withTimeout(Duration timeout) {
+        return new HawserClient(lanes, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
+    }
+
+    /** A view whose requests go to one node only, and report that node's refusal. With 0, any node may serve. */
+    public HawserClient atNode(int id) {
+        return new HawserClient(lanes, key, timeoutNanos, id);
+    }
+
+    /** Appends the events to a stream, all or none. Repeating them returns the first result. */
+    public Reply.Appended append(String tenant, String stream, List<Event> events) {
+        return append(tenant, stream, Request.Append.ANY_VERSION, events);
+    }
+
+    /** Appends only if the stream is at {@code expectedVersion}, which is 0 for an empty stream. */
+    public Reply.Appended append(String tenant, String stream, long expectedVersion, List<Event> events) {
+        return await(() -> appendAsync(tenant, stream, expectedVersion, events), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    public CompletableFuture<Reply.Appended> appendAsync(String tenant, String stream, List<Event> events) {
+        return appendAsync(tenant, stream, Request.Append.ANY_VERSION, events);
+    }
+
+    public CompletableFuture<Reply.Appended> appendAsync(String tenant, String stream, long expectedVersion,
+            List<Event> events) {
+        return ask(new Request.Append(key, tenant, stream, expectedVersion, List.copyOf(events)), Reply.Appended.class);
+    }
+
+    /** Reads one page of a stream from any replica. {@link ReadOptions#after} gives the next. */
+    public Reply.Page read(String tenant, String stream, ReadOptions options) {
+        return await(() -> readAsync(tenant, stream, options), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<Reply.Page> readAsync(String tenant, String stream, ReadOptions options) {
+        return ask(new Request.Read(key, tenant, stream, options.from(), options.limit(), options.descending(),
+                options.token()), Reply.Page.class);
+    }
+
+    /**
+     * Reads one shard's events after an index, in log order.
+     *
+     * @param tenant null for every tenant, which takes a credential for all of them
+     * @param stream null for every stream
+     * @param wait how long to wait if there are none, on top of the timeout; with zero the read is linearizable
+     */
+    public Reply.FeedPage feed(@Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
+            Duration wait) {
+        return await(() -> feedAsync(tenant, stream, shard, after, limit, wait), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<Reply.FeedPage> feedAsync(@Nullable String tenant, @Nullable String stream, int shard,
+            long after, int limit, Duration wait) {
+        int waitMillis = (int) Math.min(wait.toMillis(), Integer.MAX_VALUE);
+        return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis), Reply.FeedPage.class);
+    }
+
+    /** Asks where a tenant lives. Appends and reads do this for themselves, once for each tenant. */
+    public ShardRange locate(String tenant) {
+        return await(() -> locateAsync(tenant), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<ShardRange> locateAsync(String tenant) {
+        return ask(new Request.Locate(key, tenant), Reply.Located.class, Reply.Located::shards);
+    }
+
+    /** Asks for the cluster's nodes and each shard's members. */
+    public Reply.Routes routes() {
+        return await(this::routesAsync, ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<Reply.Routes> routesAsync() {
+        return ask(new Request.Routes(key), Reply.Routes.class);
+    }
+
+    /**
+     * Runs a named operation at one node, or with 0 at whichever takes it. An operation that may have run is never
+     * sent again: its outcome is then unknown.
+     */
+    public byte[] call(int at, String operation, byte[] body) {
+        return await(() -> callAsync(at, operation, body), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    public CompletableFuture<byte[]> callAsync(int at, String operation, byte[] body) {
+        return atNode(at).ask(new Request.Call(key, operation, body), Reply.Result.class, Reply.Result::body);
+    }
+
+    /** Routes a request that carries its own credential. The future never fails: a refusal is a reply. */
+    public CompletableFuture<Reply> send(Request request) {
+        CompletableFuture<Reply> result = new CompletableFuture<>();
+        send(request, result::complete);
+        return result;
+    }
+
+    /** The cheapest form. {@code onReply} runs exactly once: on an I/O thread, or here if the request is refused. */
+    public void send(Request request, Consumer<Reply> onReply) {
+        lanes.send(request, node, timeoutNanos, onReply);
+    }
+
+    /** Fails the calls in progress and closes the connections, for every view of this client. */
+    @Override
+    public void close() {
+        lanes.close();
+    }
+
+    private <R extends Reply> CompletableFuture<R> ask(Request request, Class<R> type) {
+        return ask(request, type, reply -> reply);
+    }
+
+    private <R extends Reply, T> CompletableFuture<T> ask(Request request, Class<R> type, Function<R, T> value) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        send(request, reply -> {
+            if (reply instanceof Reply.Failure failure) {
+                result.completeExceptionally(HawserException.of(failure));
+            } else {
+                result.complete(value.apply(type.cast(reply)));
+            }
+        });
+        return result;
+    }
+
+    private <T> T await(Supplier<CompletableFuture<T>> start, ErrorCode ifInterrupted) {
+        if (lanes.onLaneThread()) {
+            throw new IllegalStateException("a blocking call on the client's own thread would never be answered;"
+                    + " use the Async form, or move the callback to an executor");
+        }
+        try {
+            return start.get().get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw HawserException.of(Reply.Failure.of(ifInterrupted, "interrupted while waiting for the answer"));
+        } catch (ExecutionException e) {
+            // Made again here, so that the stack trace is the caller's.
+            throw HawserException.of(((HawserException) Objects.requireNonNull(e.getCause())).failure());
+        }
+    }
+}

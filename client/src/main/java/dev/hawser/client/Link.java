@@ -1,0 +1,243 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.transport.NodeConnection;
+import dev.hawser.transport.Refusal;
+import io.netty.util.collection.LongObjectHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's connection to one node, opened when first needed. It judges the node's health for every shard at once: a
+ * node that refuses, hangs up or leaves pings unanswered is avoided until it is heard from again.
+ */
+final class Link implements NodeConnection.Listener {
+    /** Told what became of calls. */
+    interface Observer {
+        void replied(Link link, Call call, Reply reply);
+
+        /** The call was sent, and no answer will come. */
+        void lost(Link link, Call call);
+
+        /** The call was sent, and the node has gone quiet. An answer may still come. */
+        void overdue(Link link, Call call);
+
+        /** The call was not sent, and needs a new route. */
+        void unsent(Link link, Call call);
+    }
+
+    interface Dialler {
+        CompletableFuture<NodeConnection> dial(Link link);
+    }
+
+    static final int GIVE_UP_MILLIS = 5000;
+    private static final int PING_MILLIS = 100;
+    private static final int SILENT_MILLIS = 350;
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
+    private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int CONGESTED_BYTES = 8 << 20;
+
+    final String address;
+    private final Dialler dialler;
+    private final Observer observer;
+    private final Executor loop;
+    private final List<Call> awaitingConnection = new ArrayList<>();
+    private LongObjectHashMap<Call> unanswered = new LongObjectHashMap<>();
+    private int node;
+    private @Nullable CompletableFuture<NodeConnection> dialling;
+    private @Nullable NodeConnection connection;
+    /** What is wrong with the node, or null if it is thought healthy. */
+    private @Nullable String trouble;
+    private boolean everFailed;
+    private long failedAt;
+    private long redialAt = System.nanoTime();
+    private long heardAt;
+    private int quietMillis;
+
+    /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
+    Link(int node, String address, Dialler dialler, Observer observer, Executor loop) {
+        this.node = node;
+        this.address = address;
+        this.dialler = dialler;
+        this.observer = observer;
+        this.loop = loop;
+    }
+
+    int node() {
+        return node;
+    }
+
+    boolean isOpen() {
+        return connection != null && trouble == null;
+    }
+
+    /** Whether calls should go here. Asking about a failed node is what makes the link probe it again. */
+    boolean usable() {
+        if (trouble != null && connection != null) {
+            heard(connection);
+        } else if (trouble != null && System.nanoTime() - redialAt >= 0) {
+            dial();
+        }
+        return trouble == null;
+    }
+
+    /** Whether the node is taking bytes too slowly for more to be queued. */
+    boolean congested() {
+        return connection != null && connection.unsentBytes() > CONGESTED_BYTES;
+    }
+
+    /** Whether an attempt to connect has failed since {@code time}, with none succeeding after it. */
+    boolean failedSince(long time) {
+        return connection == null && everFailed && failedAt - time >= 0;
+    }
+
+    Reply.Failure setback() {
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, this + " " + (trouble == null ? "is slow to answer" : trouble));
+    }
+
+    void send(Call call) {
+        NodeConnection open = connection;
+        if (open == null) {
+            awaitingConnection.add(call);
+            dial();
+            return;
+        }
+        call.active = this;
+        call.lastNode = node;
+        call.sentAt = System.nanoTime();
+        if (!call.resume(this)) {
+            call.attempts++;
+            unanswered.put(call.id, call);
+            open.send(call.id, call.request);
+        }
+    }
+
+    void forget(Call call) {
+        unanswered.remove(call.id);
+    }
+
+    /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
+    void tick(int millis) {
+        NodeConnection open = connection;
+        if (open == null ? dialling == null : (heard(open) || (unanswered.isEmpty() && trouble == null))) {
+            quietMillis = 0;
+            return;
+        }
+        quietMillis += millis;
+        if (open != null && quietMillis % PING_MILLIS < millis) {
+            open.ping();
+        }
+        if (quietMillis >= GIVE_UP_MILLIS) {
+            close("has not answered for " + GIVE_UP_MILLIS + " ms");
+        } else if (quietMillis >= SILENT_MILLIS && trouble == null) {
+            trouble = "is not answering";
+            rerouteAwaiting();
+            List.copyOf(unanswered.values()).forEach(call -> observer.overdue(this, call));
+        }
+    }
+
+    void closeIfBelow(long keyFloor) {
+        if (connection != null && connection.node().rank() < keyFloor) {
+            close("shows a retired key");
+        }
+    }
+
+    void close(String why) {
+        trouble = why;
+        if (connection != null) {
+            connection.close();
+        } else if (dialling != null) {
+            dialling.completeExceptionally(new IOException("it " + why));
+        }
+    }
+
+    @Override
+    public void replied(long id, Reply reply) {
+        Call call = unanswered.remove(id);
+        if (call != null) {
+            observer.replied(this, call, reply);
+        }
+    }
+
+    @Override
+    public void closed(@Nullable Throwable cause) {
+        connection = null;
+        if (trouble == null) {
+            trouble = cause == null ? "closed the connection" : "lost its connection: " + describe(cause);
+        }
+        List<Call> calls = List.copyOf(unanswered.values());
+        unanswered = new LongObjectHashMap<>();
+        calls.forEach(call -> observer.lost(this, call));
+    }
+
+    private boolean heard(NodeConnection open) {
+        if (open.heardNanos() == heardAt || !open.isOpen()) {
+            return false;
+        }
+        heardAt = open.heardNanos();
+        quietMillis = 0;
+        trouble = null;
+        return true;
+    }
+
+    private void dial() {
+        if (dialling == null) {
+            quietMillis = 0;
+            dialling = dialler.dial(this);
+            dialling.whenComplete((opened, failure) -> {
+                // Success comes on the loop, before anything is read. Failure can come on any thread, or at once.
+                if (failure == null) {
+                    opened(opened);
+                } else {
+                    loop.execute(() -> failed(failure));
+                }
+            });
+        }
+    }
+
+    private void opened(NodeConnection opened) {
+        dialling = null;
+        connection = opened;
+        node = opened.node().node();
+        trouble = null;
+        quietMillis = 0;
+        redialAt = System.nanoTime() + REDIAL_NANOS;
+        List<Call> calls = takeAwaiting();
+        calls.stream().filter(call -> !call.done).forEach(this::send);
+    }
+
+    private void failed(Throwable failure) {
+        dialling = null;
+        trouble = "cannot be reached: " + describe(failure);
+        everFailed = true;
+        failedAt = System.nanoTime();
+        redialAt = failedAt + (Refusal.of(failure) == null ? REDIAL_NANOS : REDIAL_REFUSED_NANOS);
+        rerouteAwaiting();
+    }
+
+    private void rerouteAwaiting() {
+        takeAwaiting().forEach(call -> observer.unsent(this, call));
+    }
+
+    private List<Call> takeAwaiting() {
+        List<Call> calls = List.copyOf(awaitingConnection);
+        awaitingConnection.clear();
+        return calls;
+    }
+
+    private static String describe(Throwable failure) {
+        return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+    }
+
+    @Override
+    public String toString() {
+        return node == 0 ? "the node at " + address : "node " + node + " at " + address;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Reply;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds calls between attempts. While a shard has no leader, one of its appends goes looking and the rest wait behind
+ * it, so the retries that an outage causes are bounded by the number of shards, not by the load.
+ */
+final class Retries {
+    private static final long SHORTEST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final class Search {
+        final long startedAt = System.nanoTime();
+        final ArrayDeque<Call> waiting = new ArrayDeque<>();
+        Call scout;
+
+        Search(Call scout) {
+            this.scout = scout;
+        }
+    }
+
+    private final PriorityQueue<Call> paused = new PriorityQueue<>((a, b) -> Long.signum(a.wakeAt - b.wakeAt));
+    private final Map<Integer, Search> searches = new HashMap<>();
+    private final Consumer<Call> dispatch;
+    private final Runnable needsTimer;
+
+    Retries(Consumer<Call> dispatch, Runnable needsTimer) {
+        this.dispatch = dispatch;
+        this.needsTimer = needsTimer;
+    }
+
+    /** Pauses a call for longer the older it is. */
+    void pause(Call call) {
+        pause(call, Math.min((System.nanoTime() - call.startedAt) / 4, LONGEST_NANOS));
+    }
+
+    /** Pauses an append whose shard's leader is not to be found. */
+    void search(Call call) {
+        Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call));
+        if (!holdBack(call)) {
+            pause(call, Math.min((System.nanoTime() - search.startedAt) / 8, LONGEST_SEARCH_NANOS));
+        }
+    }
+
+    /** Takes an append, and returns true, if another is looking for its shard's leader. */
+    boolean holdBack(Call call) {
+        Search search = searchFor(call);
+        return search != null && !search.scout.equals(call) && search.waiting.add(call);
+    }
+
+    /** A node has dealt with this call, so the appends behind it can follow. */
+    void found(Call call) {
+        Search search = searchFor(call);
+        if (search != null) {
+            searches.remove(call.shard);
+            search.waiting.forEach(dispatch);
+        }
+    }
+
+    /** The call has ended without finding anything, so another takes over its search. */
+    void ended(Call call) {
+        Search search = searchFor(call);
+        if (search == null || !search.scout.equals(call)) {
+            return;
+        }
+        for (Call next; (next = search.waiting.poll()) != null;) {
+            if (!next.done) {
+                search.scout = next;
+                next.setback = call.setback;
+                pause(next, 0);
+                return;
+            }
+        }
+        searches.remove(call.shard);
+    }
+
+    /** What the search that this call waits behind has met, if anything. */
+    Reply.@Nullable Failure setbackAhead(Call call) {
+        Search search = searchFor(call);
+        return search == null ? null : search.scout.setback;
+    }
+
+    /** Dispatches the calls that are due, and returns whether any are still paused. */
+    boolean wake(long now) {
+        while (!paused.isEmpty() && now - paused.element().wakeAt >= 0) {
+            Call call = paused.remove();
+            call.hops = 0;
+            dispatch.accept(call);
+        }
+        return !paused.isEmpty();
+    }
+
+    private @Nullable Search searchFor(Call call) {
+        return searches.isEmpty() || !call.isAppend() ? null : searches.get(call.shard);
+    }
+
+    private void pause(Call call, long nanos) {
+        call.wakeAt = System.nanoTime() + Math.max(nanos, SHORTEST_NANOS);
+        paused.add(call);
+        needsTimer.run();
+    }
+}

@@ -1,0 +1,185 @@
+package dev.hawser.client;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.transport.NodeConnection;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** What one lane believes about the cluster, all of it hints, and so which node a call should try next. */
+final class Topology {
+    private final Shared shared;
+    private final EventLoop loop;
+    private final Link.Observer observer;
+    private final List<Link> seeds = new ArrayList<>();
+    private IntObjectHashMap<Link> links = new IntObjectHashMap<>();
+    private final IntObjectHashMap<Long> keyFloors = new IntObjectHashMap<>();
+    /** Every link that can have a connection, those to nodes that have left included until they have closed. */
+    private final Set<Link> dialled = new LinkedHashSet<>();
+    private List<Integer> nodes = List.of();
+    private List<List<Integer>> members = List.of();
+    private int[] leaders = new int[0];
+    private long version = -1;
+
+    Topology(Shared shared, EventLoop loop, Link.Observer observer) {
+        this.shared = shared;
+        this.loop = loop;
+        this.observer = observer;
+        shared.seeds().forEach(address -> seeds.add(newLink(0, address)));
+        Collections.shuffle(seeds);
+    }
+
+    /** The version of the routes in use, or -1 before the first. */
+    long version() {
+        return version;
+    }
+
+    int shardCount() {
+        return members.size();
+    }
+
+    @Nullable
+    Link link(int node) {
+        return links.get(node);
+    }
+
+    boolean usable(int node) {
+        Link link = links.get(node);
+        return link != null && link.usable();
+    }
+
+    void learn(Reply.Routes routes) {
+        if (routes.version() <= version) {
+            return;
+        }
+        version = routes.version();
+        members = routes.shards();
+        leaders = Arrays.copyOf(leaders, members.size());
+        IntObjectHashMap<Link> before = links;
+        links = new IntObjectHashMap<>();
+        before.keySet().forEach(node -> keyFloors.put(node, (Long) KeyRank.NONE_VALID));
+        for (Reply.NodeRoute route : routes.nodes()) {
+            keyFloors.put(route.id(), (Long) route.keyFloor());
+            if (keyFloor(route.id()) < KeyRank.NONE_VALID) {
+                links.put(route.id(), linkFor(route, before.get(route.id())));
+            }
+        }
+        nodes = links.keySet().stream().sorted().toList();
+        for (Link link : List.copyOf(dialled)) {
+            link.closeIfBelow(keyFloor(link.node()));
+            if (!link.equals(links.get(link.node())) && !seeds.contains(link)) {
+                link.close("has left that address");
+                dialled.remove(link);
+            }
+        }
+    }
+
+    private Link linkFor(Reply.NodeRoute route, @Nullable Link old) {
+        if (old != null && old.address.equals(route.address())) {
+            return old;
+        }
+        // Keeping the seed's connection spares a short-lived client a second handshake.
+        return seeds.stream().filter(seed -> seed.node() == route.id() && seed.address.equals(route.address()))
+                .findFirst().orElseGet(() -> newLink(route.id(), route.address()));
+    }
+
+    void leads(int shard, int node) {
+        leaders[shard] = node;
+    }
+
+    /** The candidate for a call that comes after {@code node}, or 0 if there are none. */
+    int after(Call call, int node) {
+        List<Integer> candidates = candidates(call);
+        return candidates.isEmpty() ? 0 : candidates.get((candidates.indexOf(node) + 1) % candidates.size());
+    }
+
+    /** The best node for a call that is not pinned, or null if none is fit; the call's setback then says why. */
+    @Nullable
+    Link choose(Call call) {
+        int favourite = call.hint != 0 ? call.hint : favourite(call);
+        call.hint = 0;
+        Link link = links.get(favourite);
+        if (link != null && link.usable()) {
+            return link;
+        }
+        List<Integer> candidates = candidates(call);
+        int count = candidates.size();
+        // Members are listed in the order in which they succeed a leader.
+        int start = call.lastNode != 0
+                ? candidates.indexOf(call.lastNode) + 1
+                : call.isAppend() || count == 0 ? 0 : ThreadLocalRandom.current().nextInt(count);
+        boolean anyNodeWillDo = call.shard == Call.NO_SHARD && call.lastNode == 0;
+        for (int i = anyNodeWillDo ? 0 : count; i < 2 * count; i++) {
+            Link next = links.get(candidates.get((start + i) % count).intValue());
+            if (next != null) {
+                link = next;
+                // The first round, if there is one, takes only connections that exist.
+                if (i < count ? link.isOpen() : link.usable()) {
+                    return link;
+                }
+            }
+        }
+        if (call.request instanceof Request.Routes) {
+            for (int i = 0; i < seeds.size(); i++) {
+                link = seeds.get((call.attempts + i) % seeds.size());
+                if (link.usable()) {
+                    return link;
+                }
+            }
+        }
+        if (link != null) {
+            call.setback = link.setback();
+        }
+        return null;
+    }
+
+    private int favourite(Call call) {
+        if (call.isAppend()) {
+            return leaders[call.shard];
+        }
+        int near = shared.options().nearNode();
+        return near != 0 && call.lastNode == 0 && candidates(call).contains(near) ? near : 0;
+    }
+
+    private List<Integer> candidates(Call call) {
+        return call.shard == Call.NO_SHARD ? nodes : members.get(call.shard);
+    }
+
+    /** Whether the cluster has never answered, and every seed has failed since {@code time}. */
+    boolean unreachableSince(long time) {
+        return version < 0 && seeds.stream().allMatch(seed -> seed.failedSince(time));
+    }
+
+    void tick(int millis) {
+        List.copyOf(dialled).forEach(link -> link.tick(millis));
+    }
+
+    private long keyFloor(int node) {
+        Long floor = keyFloors.get(node);
+        return floor == null || (shared.options().retiredKeysAccepted() && floor < KeyRank.NONE_VALID) ? 0 : floor;
+    }
+
+    private Link newLink(int node, String address) {
+        return new Link(node, address, this::dial, observer, loop);
+    }
+
+    private CompletableFuture<NodeConnection> dial(Link link) {
+        dialled.add(link);
+        try {
+            return NodeConnection.open(loop, shared.tls().get(), link.address, link.node(), this::keyFloor,
+                    Link.GIVE_UP_MILLIS, link);
+        } catch (IllegalArgumentException badAddress) {
+            return CompletableFuture.failedFuture(badAddress);
+        }
+    }
+}
