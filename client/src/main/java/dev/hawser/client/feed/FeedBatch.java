@@ -1,0 +1,51 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.StoredEvent;
+import java.util.List;
+import java.util.Objects;
+
+/** Committed events, each shard's in log order, and where to resume after them. */
+public final class FeedBatch {
+    private final Cursor start;
+    private final List<Slice> slices;
+    private final List<StoredEvent> events;
+    private final boolean more;
+
+    FeedBatch(Cursor start, List<Slice> slices, boolean more) {
+        this.start = start;
+        this.slices = slices;
+        this.events = slices.stream().flatMap(slice -> slice.events().stream()).toList();
+        this.more = more;
+    }
+
+    public List<StoredEvent> events() {
+        return events;
+    }
+
+    /** Resumes after this batch. */
+    public String cursor() {
+        Cursor cursor = start.copy();
+        slices.forEach(slice -> cursor.moveTo(slice.end()));
+        return cursor.text();
+    }
+
+    /** Resumes after {@code events().get(position)}, even in the middle of an append. */
+    public String cursorAfter(int position) {
+        int left = Objects.checkIndex(position, events.size());
+        Cursor cursor = start.copy();
+        for (Slice slice : slices) {
+            if (left < slice.events().size()) {
+                cursor.moveTo(slice.places().get(left));
+                break;
+            }
+            cursor.moveTo(slice.end());
+            left -= slice.events().size();
+        }
+        return cursor.text();
+    }
+
+    /** Whether more events may be waiting. A page without more holds all that was committed when it was asked for. */
+    public boolean more() {
+        return more;
+    }
+}

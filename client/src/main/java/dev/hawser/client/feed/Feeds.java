@@ -1,0 +1,128 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a stream, a tenant or every tenant from a cursor: committed events only, each shard's in order, with no gap or
+ * repeat. A null cursor is the start. Refusals are {@link HawserException}s.
+ */
+public final class Feeds {
+    /** A page stops growing at this much event data. */
+    public static final int PAGE_BYTES = 4 * Limits.PAGE_BYTES;
+
+    /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
+    public interface Sender {
+        CompletableFuture<Reply> send(Request request);
+    }
+
+    private final Sender sender;
+    private final String key;
+    private final String cluster;
+    private final Executor executor;
+
+    /** For a caller with its own way to reach nodes. The executor must not run tasks on the thread that gives them. */
+    public Feeds(Sender sender, String key, String cluster, Executor executor) {
+        this.sender = sender;
+        this.key = key;
+        this.cluster = cluster;
+        this.executor = executor;
+    }
+
+    public static Feeds of(HawserClient client) {
+        return new Feeds(client::send, client.key(), client.cluster(), ForkJoinPool.commonPool());
+    }
+
+    /** Up to {@code limit} events after the cursor, shared fairly between the feed's shards. It does not wait for any. */
+    public FeedBatch page(FeedScope scope, @Nullable String cursor, int limit) {
+        return await(pageAsync(scope, cursor, limit));
+    }
+
+    public CompletableFuture<FeedBatch> pageAsync(FeedScope scope, @Nullable String cursor, int limit) {
+        if (limit < 1 || limit > Limits.PAGE_EVENTS) {
+            throw new IllegalArgumentException("a page holds 1 to " + Limits.PAGE_EVENTS + " events, not " + limit);
+        }
+        return shardsOf(scope).thenComposeAsync(
+                shards -> new Pager(shards, Cursor.parse(cursor, cluster, scope, shards.width()), limit, executor)
+                        .fill(),
+                executor);
+    }
+
+    /** Follows the feed from the cursor. Close the result. */
+    public Follower follow(FeedScope scope, @Nullable String cursor) {
+        return await(followAsync(scope, cursor));
+    }
+
+    public CompletableFuture<Follower> followAsync(FeedScope scope, @Nullable String cursor) {
+        return shardsOf(scope).thenComposeAsync(shards -> {
+            Cursor start = Cursor.parse(cursor, cluster, scope, shards.width());
+            // One question first, so that a credential that may not read is refused here and not in the first batch.
+            return shards.ask(start.place(0), 0, 1).thenApplyAsync(reply -> {
+                if (reply instanceof Reply.Failure failure && !Shards.isPassing(failure)) {
+                    throw HawserException.of(failure);
+                }
+                return new Follower(shards, start, executor).start();
+            }, executor);
+        }, executor);
+    }
+
+    /** A cursor for the feed of this event's stream, just after the append that wrote it. */
+    public String cursorAfterAppend(StoredEvent event) {
+        Cursor cursor = Cursor.parse(null, cluster, FeedScope.ofStream(event.tenant(), event.stream()), 1);
+        cursor.moveTo(new Cursor.Place(0, event.index(), 0));
+        return cursor.text();
+    }
+
+    /** The named positions kept in this tenant's part of the log. */
+    public Positions positions(String tenant) {
+        return new Positions(sender, key, tenant);
+    }
+
+    private CompletableFuture<Shards> shardsOf(FeedScope scope) {
+        String tenant = scope.tenant();
+        String stream = scope.stream();
+        CompletableFuture<List<Integer>> ids;
+        if (tenant == null) {
+            ids = sender.send(new Request.Routes(key)).thenApply(
+                    reply -> IntStream.range(0, expect(Reply.Routes.class, reply).shards().size()).boxed().toList());
+        } else {
+            ids = sender.send(new Request.Locate(key, tenant)).thenApply(reply -> {
+                ShardRange range = expect(Reply.Located.class, reply).shards();
+                return stream == null ? range.shards() : List.of(range.shardOf(stream));
+            });
+        }
+        return ids.thenApply(list -> new Shards(sender, key, scope, list));
+    }
+
+    static <T extends Reply> T expect(Class<T> type, Reply reply) {
+        if (reply instanceof Reply.Failure failure) {
+            throw HawserException.of(failure);
+        }
+        return type.cast(reply);
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, "interrupted while reading a feed"));
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e.getCause());
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.Reply;
+import dev.hawser.client.HawserException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a feed until it is closed, through failovers and moves. It fetches only a few pages ahead of its reader, so
+ * a slow reader costs no more memory than a fast one. For one reader; {@link #close()} may come from any thread.
+ */
+public final class Follower implements AutoCloseable {
+    private static final int POLL_MILLIS = 5000;
+    private static final int RETRY_MILLIS = 250;
+    private static final int FETCH_EVENTS = 500;
+
+    private final Shards shards;
+    private final Executor executor;
+    private final Cursor delivered;
+    private final Cursor fetched;
+    /** Slots waiting for room in the window. Every other slot has one request or one retry under way. */
+    private final ArrayDeque<Integer> due = new ArrayDeque<>();
+    private final List<Slice> held = new ArrayList<>();
+    private final Map<Integer, Reply.Failure> troubles = new TreeMap<>();
+    private int fetching;
+    private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
+    private Reply.@Nullable Failure refusal;
+    private boolean closed;
+
+    Follower(Shards shards, Cursor start, Executor executor) {
+        this.shards = shards;
+        this.executor = executor;
+        delivered = start;
+        fetched = start.copy();
+    }
+
+    synchronized Follower start() {
+        for (int slot = 0; slot < shards.width(); slot++) {
+            awaitEvents(slot);
+        }
+        return this;
+    }
+
+    /**
+     * The next events, or an empty batch if none comes in time or the follower is closed.
+     *
+     * @throws HawserException if the feed cannot go on, as when its credential is revoked
+     */
+    public FeedBatch next(Duration wait) {
+        Feeds.await(arrival(wait));
+        return take();
+    }
+
+    /** As {@link #next}. Ask again only when the last call has completed. */
+    public CompletableFuture<FeedBatch> nextAsync(Duration wait) {
+        return arrival(wait).thenApply(arrived -> take());
+    }
+
+    /** Why some shard is not being read just now, or null. The follower keeps trying, and the other shards go on. */
+    public synchronized Reply.@Nullable Failure trouble() {
+        return troubles.isEmpty() ? null : troubles.values().iterator().next();
+    }
+
+    @Override
+    public void close() {
+        CompletableFuture<Boolean> waiting;
+        synchronized (this) {
+            closed = true;
+            held.clear();
+            waiting = arrival;
+        }
+        waiting.complete(false);
+    }
+
+    private synchronized CompletableFuture<Boolean> arrival(Duration wait) {
+        arrival = !held.isEmpty() || stopped()
+                ? CompletableFuture.completedFuture(true)
+                : new CompletableFuture<Boolean>().completeOnTimeout(false, wait.toMillis(), TimeUnit.MILLISECONDS);
+        return arrival;
+    }
+
+    private synchronized FeedBatch take() {
+        if (held.isEmpty() && refusal != null) {
+            throw HawserException.of(refusal);
+        }
+        FeedBatch batch = new FeedBatch(delivered.copy(), List.copyOf(held), !due.isEmpty());
+        held.forEach(slice -> delivered.moveTo(slice.end()));
+        held.clear();
+        fetchDue();
+        return batch;
+    }
+
+    /** A narrow feed waits in the fetch itself. A wide one watches first, because a watch takes no room. */
+    private synchronized void awaitEvents(int slot) {
+        if (narrow()) {
+            due.add(slot);
+            fetchDue();
+        } else if (!stopped()) {
+            ask(slot, 0, POLL_MILLIS);
+        }
+    }
+
+    private void fetchDue() {
+        // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
+        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < Shards.WINDOW) {
+            fetching++;
+            // Waiting 1 ms rather than 0 spares the round trip to a majority: any committed prefix will do.
+            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : 1);
+        }
+    }
+
+    private void ask(int slot, int limit, int waitMillis) {
+        CompletableFuture<Void> unused = shards.ask(fetched.place(slot), limit, waitMillis)
+                .thenAcceptAsync(reply -> receive(slot, limit > 0, reply), executor);
+    }
+
+    private void receive(int slot, boolean wasFetch, Reply reply) {
+        CompletableFuture<Boolean> waiting;
+        synchronized (this) {
+            fetching -= wasFetch ? 1 : 0;
+            if (stopped()) {
+                return;
+            }
+            if (reply instanceof Reply.Failure failure) {
+                failed(slot, failure);
+            } else {
+                advance(Slice.of(fetched.place(slot), (Reply.FeedPage) reply));
+            }
+            fetchDue();
+            if (held.isEmpty() && refusal == null) {
+                return;
+            }
+            waiting = arrival;
+        }
+        waiting.complete(true);
+    }
+
+    private void advance(Slice slice) {
+        int slot = slice.end().slot();
+        troubles.remove(slot);
+        fetched.moveTo(slice.end());
+        if (!slice.events().isEmpty()) {
+            held.add(slice);
+        } else if (held.isEmpty()) {
+            delivered.moveTo(slice.end());
+        }
+        if (slice.more()) {
+            due.add(slot);
+        } else {
+            awaitEvents(slot);
+        }
+    }
+
+    private void failed(int slot, Reply.Failure failure) {
+        if (Shards.isPassing(failure)) {
+            troubles.put(slot, failure);
+            CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, executor)
+                    .execute(() -> awaitEvents(slot));
+        } else {
+            refusal = failure;
+        }
+    }
+
+    private boolean narrow() {
+        return shards.width() <= Shards.WINDOW / 2;
+    }
+
+    private boolean stopped() {
+        return closed || refusal != null;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cursors saved under names. Each name is a stream of the tenant, so a position is as durable as the events it points
+ * at. Any feed's cursor may be saved, the all-tenants feed's too. Saving takes a credential that may write.
+ */
+public final class Positions {
+    /** Feeds leave out streams whose names start with this, or saving a position would itself be news. */
+    public static final String RESERVED_PREFIX = "$hawser/";
+    private static final String STREAM_PREFIX = RESERVED_PREFIX + "position/";
+    public static final int NAME_BYTES = Limits.NAME_BYTES - STREAM_PREFIX.length();
+
+    /**
+     * What a name holds.
+     *
+     * @param cursor null if nothing has been saved, which a feed takes as its start
+     * @param version how often it has been saved
+     */
+    public record Saved(@Nullable String cursor, long version) {}
+
+    private final Feeds.Sender sender;
+    private final String key;
+    private final String tenant;
+
+    Positions(Feeds.Sender sender, String key, String tenant) {
+        this.sender = sender;
+        this.key = key;
+        this.tenant = tenant;
+    }
+
+    public static boolean isReserved(String stream) {
+        return stream.startsWith(RESERVED_PREFIX);
+    }
+
+    public Saved load(String name) {
+        return Feeds.await(loadAsync(name));
+    }
+
+    public CompletableFuture<Saved> loadAsync(String name) {
+        return sender.send(new Request.Read(key, tenant, stream(name), 0, 1, true, null)).thenApply(reply -> {
+            List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
+            return newest.isEmpty()
+                    ? new Saved(null, 0)
+                    : new Saved(newest.get(0).event().text(), newest.get(0).version());
+        });
+    }
+
+    public Saved save(String name, String cursor) {
+        return save(name, cursor, Request.Append.ANY_VERSION);
+    }
+
+    /** Saves only if nobody else has since {@code expectedVersion}, which fences a second reader of the same name. */
+    public Saved save(String name, String cursor, long expectedVersion) {
+        try {
+            // Not interruptible: the deadline ends the wait, and says truly whether anything may have been written.
+            return saveAsync(name, cursor, expectedVersion).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof HawserException refusal ? refusal : e;
+        }
+    }
+
+    public CompletableFuture<Saved> saveAsync(String name, String cursor, long expectedVersion) {
+        if (!cursor.matches("[A-Za-z0-9_-]+")) {
+            throw HawserException
+                    .of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "this is not a cursor that a feed returned"));
+        }
+        Event event = Event.binary(UUID.randomUUID().toString(), "PositionSaved",
+                cursor.getBytes(StandardCharsets.US_ASCII));
+        return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
+                .thenApply(reply -> new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version()));
+    }
+
+    private static String stream(String name) {
+        String problem = name.getBytes(StandardCharsets.UTF_8).length > NAME_BYTES
+                ? "the position name is longer than " + NAME_BYTES + " bytes of UTF-8"
+                : Limits.nameProblem("position name", name);
+        if (problem != null) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_REQUEST, problem));
+        }
+        return STREAM_PREFIX + name;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The shards that one feed reads, by slot. */
+record Shards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> ids) {
+    /** How many pages a reader fetches or holds at once. This bounds its memory, whatever the feed's width. */
+    static final int WINDOW = 8;
+
+    int width() {
+        return ids.size();
+    }
+
+    /** With a limit of 0, only asks whether there is something to fetch. */
+    CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
+        return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
+                limit, waitMillis));
+    }
+
+    /** Whether asking again can help. */
+    static boolean isPassing(Reply.Failure failure) {
+        return failure.code().httpStatus() >= 500 || failure.code() == ErrorCode.OVERLOADED;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.StoredEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What one shard's page adds for a reader.
+ *
+ * @param places for each event, the place just after it
+ * @param end the place after the whole page, which may lie past other tenants' entries
+ */
+record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more) {
+    /** Drops what the reader at {@code from} has seen, and the streams that feeds leave out. */
+    static Slice of(Cursor.Place from, Reply.FeedPage page) {
+        List<StoredEvent> all = page.events();
+        List<StoredEvent> events = new ArrayList<>(all.size());
+        List<Cursor.Place> places = new ArrayList<>(all.size());
+        int rank = 0;
+        for (int i = 0; i < all.size(); i++) {
+            StoredEvent event = all.get(i);
+            rank = i > 0 && all.get(i - 1).index() == event.index() ? rank + 1 : 1;
+            boolean seen = event.index() == from.after() + 1 && rank <= from.skip();
+            if (!seen && !Positions.isReserved(event.stream())) {
+                boolean endsEntry = i + 1 == all.size() || all.get(i + 1).index() != event.index();
+                events.add(event);
+                places.add(endsEntry
+                        ? new Cursor.Place(from.slot(), event.index(), 0)
+                        : new Cursor.Place(from.slot(), event.index() - 1, rank));
+            }
+        }
+        // A replica that is behind the reader has nothing to add, and must not move it back.
+        Cursor.Place end = page.through() > from.after() ? new Cursor.Place(from.slot(), page.through(), 0) : from;
+        return new Slice(events, places, end, page.more());
+    }
+
+    /** At most {@code count} events, which must be one or more. */
+    Slice first(int count) {
+        return count >= events.size()
+                ? this
+                : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true);
+    }
+
+    long bytes() {
+        return events.stream().mapToLong(stored -> stored.event().data().length).sum();
+    }
+}

@@ -1,0 +1,108 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** In-memory shards that answer feed requests as replicas do, including ones that lag or fail. */
+final class FakeShards implements Feeds.Sender {
+    final ShardRange range;
+    private final Map<Integer, List<List<StoredEvent>>> logs = new HashMap<>();
+    private final Map<String, Long> versions = new HashMap<>();
+    private final List<Runnable> parked = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    final AtomicInteger pagesServed = new AtomicInteger();
+    volatile double flakiness;
+    volatile int deadShard = -1;
+    volatile boolean revoked;
+
+    FakeShards(int width) {
+        range = new ShardRange(width / 2, width, width + 3);
+    }
+
+    Feeds feeds(String cluster) {
+        return new Feeds(this, "key", cluster, ForkJoinPool.commonPool());
+    }
+
+    synchronized List<StoredEvent> append(String tenant, String stream, int count) {
+        List<List<StoredEvent>> log = log(range.shardOf(stream));
+        List<StoredEvent> entry = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            long version = versions.merge(tenant + "/" + stream, 1L, Long::sum);
+            entry.add(new StoredEvent(tenant, stream, version, log.size() + 1, 0, Event.json("e" + version, "", "1")));
+        }
+        log.add(entry);
+        wake();
+        return entry;
+    }
+
+    synchronized void wake() {
+        List<Runnable> woken = List.copyOf(parked);
+        parked.clear();
+        woken.forEach(Runnable::run);
+    }
+
+    /** A stream name that lives on the shard. */
+    String streamOn(int shard) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "s" + i).filter(name -> range.shardOf(name) == shard)
+                .findFirst().orElseThrow();
+    }
+
+    @Override
+    public synchronized CompletableFuture<Reply> send(Request request) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        if (request instanceof Request.Feed feed) {
+            answer(feed, reply);
+        } else if (request instanceof Request.Locate) {
+            reply.complete(new Reply.Located(range));
+        } else {
+            reply.complete(new Reply.Routes(1, List.of(), Collections.nCopies(range.shardCount(), List.of(1))));
+        }
+        return reply;
+    }
+
+    private void answer(Request.Feed feed, CompletableFuture<Reply> reply) {
+        if (revoked) {
+            reply.complete(Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "revoked"));
+            return;
+        }
+        if (feed.shard() == deadShard || random.nextDouble() < flakiness / 4) {
+            reply.complete(Reply.Failure.of(ErrorCode.UNAVAILABLE, "no leader"));
+            return;
+        }
+        List<List<StoredEvent>> log = log(feed.shard());
+        boolean lags = feed.waitMillis() > 0 && random.nextDouble() < flakiness;
+        int commit = lags ? random.nextInt(log.size() + 1) : log.size();
+        if (!lags && commit <= feed.after() && feed.waitMillis() > 1) {
+            parked.add(() -> answer(feed, reply));
+            return;
+        }
+        List<StoredEvent> events = new ArrayList<>();
+        int through = (int) Math.min(feed.after(), commit);
+        while (through < commit && events.size() < feed.limit()) {
+            log.get(through++).stream()
+                    .filter(event -> feed.tenant() == null || feed.tenant().equals(event.tenant()))
+                    .filter(event -> feed.stream() == null || feed.stream().equals(event.stream()))
+                    .forEach(events::add);
+        }
+        pagesServed.addAndGet(events.isEmpty() ? 0 : 1);
+        reply.complete(new Reply.FeedPage(events, through, through < commit));
+    }
+
+    private List<List<StoredEvent>> log(int shard) {
+        return logs.computeIfAbsent(shard, unused -> new ArrayList<>());
+    }
+}

@@ -1,0 +1,204 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class FeedsTest {
+    private static final FeedScope ACME = FeedScope.ofTenant("acme");
+    private static final Duration WAIT = Duration.ofMillis(100);
+
+    private final SplittableRandom random = new SplittableRandom(7);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 40})
+    void pagesHoldEveryEventOnceAndInOrderAtAnyLimit(int width) {
+        FakeShards shards = new FakeShards(width);
+        List<StoredEvent> written = write(shards, 300);
+        List<StoredEvent> seen = new ArrayList<>();
+        FeedBatch page = null;
+        do {
+            int limit = 1 + random.nextInt(12);
+            page = shards.feeds("c").page(ACME, page == null ? null : page.cursor(), limit);
+            assertTrue(page.events().size() <= limit);
+            seen.addAll(page.events());
+        } while (page.more());
+        assertEquals(byShard(shards, written), byShard(shards, seen));
+
+        List<StoredEvent> later = shards.append("acme", "s1", 2);
+        assertEquals(later, shards.feeds("c").page(ACME, page.cursor(), 100).events());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 40})
+    void aFollowerResumesAfterAnyEventWhileReplicasLagAndFail(int width) {
+        FakeShards shards = new FakeShards(width);
+        shards.flakiness = 0.3;
+        List<StoredEvent> written = write(shards, 100);
+        List<StoredEvent> seen = new ArrayList<>();
+        String cursor = null;
+        for (int round = 0; round < 40; round++) {
+            try (Follower follower = shards.feeds("c").follow(ACME, cursor)) {
+                written.addAll(write(shards, 3));
+                FeedBatch batch = follower.next(WAIT);
+                if (!batch.events().isEmpty()) {
+                    int last = random.nextInt(batch.events().size());
+                    seen.addAll(batch.events().subList(0, last + 1));
+                    cursor = batch.cursorAfter(last);
+                }
+            }
+        }
+        try (Follower follower = shards.feeds("c").follow(ACME, cursor)) {
+            while (seen.size() < written.size()) {
+                FeedBatch batch = follower.next(WAIT);
+                seen.addAll(batch.events());
+                cursor = batch.cursor();
+            }
+        }
+        assertEquals(byShard(shards, written), byShard(shards, seen));
+        shards.flakiness = 0;
+        assertEquals(List.of(), shards.feeds("c").page(ACME, cursor, 100).events());
+    }
+
+    @Test
+    void busyShardsDoNotStarveAQuietOne() {
+        FakeShards shards = new FakeShards(20);
+        List<Integer> ids = shards.range.shards();
+        ids.subList(0, 19).forEach(shard -> shards.append("acme", shards.streamOn(shard), 500));
+        StoredEvent quiet = shards.append("acme", shards.streamOn(ids.get(19)), 1).get(0);
+        List<StoredEvent> seen = new ArrayList<>();
+        String cursor = null;
+        for (int turn = 0; turn < ids.size(); turn++) {
+            FeedBatch page = shards.feeds("c").page(ACME, cursor, 5);
+            seen.addAll(page.events());
+            cursor = page.cursor();
+        }
+        assertTrue(seen.contains(quiet));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 200})
+    void aReaderThatStopsIsNotFetchedFor(int width) throws InterruptedException {
+        FakeShards shards = new FakeShards(width);
+        for (int i = 0; i < 400; i++) {
+            shards.append("acme", "s" + i, 500);
+        }
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            while (shards.pagesServed.get() < Shards.WINDOW) {
+                Thread.sleep(5);
+            }
+            // Time for a follower without a bound to show it.
+            Thread.sleep(200);
+            assertTrue(shards.pagesServed.get() < Shards.WINDOW * 3 / 2);
+            for (int left = 400 * 500; left > 0;) {
+                left -= follower.next(WAIT).events().size();
+            }
+        }
+    }
+
+    @Test
+    void aDeadShardIsReportedAndHoldsUpNoOther() {
+        FakeShards shards = new FakeShards(12);
+        int dead = shards.range.first();
+        shards.deadShard = dead;
+        List<StoredEvent> stuck = shards.append("acme", shards.streamOn(dead), 1);
+        List<StoredEvent> free = shards.append("acme", shards.streamOn(dead + 1), 1);
+        FeedBatch page = shards.feeds("c").page(ACME, null, 10);
+        assertEquals(free, page.events());
+        assertTrue(page.more());
+        assertEquals(ErrorCode.UNAVAILABLE,
+                assertThrows(HawserException.class, () -> shards.feeds("c").page(ACME, page.cursor(), 10)).code());
+
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            assertEquals(free, follower.next(Duration.ofMinutes(1)).events());
+            while (follower.trouble() == null) {
+                assertEquals(List.of(), follower.next(WAIT).events());
+            }
+            shards.deadShard = -1;
+            assertEquals(stuck, follower.next(Duration.ofMinutes(1)).events());
+        }
+    }
+
+    @Test
+    void aRevokedCredentialEndsAFollower() {
+        FakeShards shards = new FakeShards(2);
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            shards.revoked = true;
+            shards.wake();
+            assertEquals(ErrorCode.UNAUTHENTICATED,
+                    assertThrows(HawserException.class, () -> follower.next(Duration.ofMinutes(1))).code());
+        }
+        assertThrows(HawserException.class, () -> shards.feeds("c").follow(ACME, null));
+    }
+
+    @Test
+    void scopesChooseTheirEventsAndLeaveOutPositions() {
+        FakeShards shards = new FakeShards(1);
+        List<StoredEvent> first = shards.append("acme", "a", 2);
+        shards.append("acme", "b", 1);
+        shards.append("acme", Positions.RESERVED_PREFIX + "position/p", 1);
+        shards.append("other", "a", 1);
+        List<StoredEvent> second = shards.append("acme", "a", 1);
+        Feeds feeds = shards.feeds("c");
+        FeedScope stream = FeedScope.ofStream("acme", "a");
+        assertEquals(3, feeds.page(stream, null, 10).events().size());
+        assertEquals(second, feeds.page(stream, feeds.cursorAfterAppend(first.get(1)), 10).events());
+        assertEquals(4, feeds.page(ACME, null, 10).events().size());
+        FeedBatch all = feeds.page(FeedScope.ofAllTenants(), null, 10);
+        assertEquals(5, all.events().size());
+        assertFalse(all.more());
+    }
+
+    @Test
+    void aCursorWorksOnlyUneditedAndForItsOwnFeed() {
+        FakeShards shards = new FakeShards(1);
+        write(shards, 20);
+        String cursor = shards.feeds("c").page(ACME, null, 7).cursor();
+        assertBadToken(shards.feeds("another cluster"), ACME, cursor);
+        assertBadToken(shards.feeds("c"), FeedScope.ofTenant("other"), cursor);
+        assertBadToken(shards.feeds("c"), FeedScope.ofStream("acme", "s1"), cursor);
+        assertBadToken(shards.feeds("c"), FeedScope.ofAllTenants(), cursor);
+        assertBadToken(shards.feeds("c"), ACME, cursor + "A");
+        assertBadToken(shards.feeds("c"), ACME, "not a cursor");
+        for (int i = 0; i < cursor.length(); i++) {
+            assertBadToken(shards.feeds("c"), ACME, cursor.substring(0, i));
+            char other = cursor.charAt(i) == 'A' ? 'B' : 'A';
+            assertBadToken(shards.feeds("c"), ACME, cursor.substring(0, i) + other + cursor.substring(i + 1));
+        }
+    }
+
+    private static void assertBadToken(Feeds feeds, FeedScope scope, String cursor) {
+        assertEquals(ErrorCode.BAD_TOKEN,
+                assertThrows(HawserException.class, () -> feeds.page(scope, cursor, 1)).code());
+    }
+
+    /** Returns acme's events, which a neighbour's are mixed with. */
+    private List<StoredEvent> write(FakeShards shards, int appends) {
+        List<StoredEvent> written = new ArrayList<>();
+        for (int i = 0; i < appends; i++) {
+            written.addAll(shards.append("acme", "s" + random.nextInt(60), 1 + random.nextInt(5)));
+            shards.append("other", "s" + random.nextInt(60), 1);
+        }
+        return written;
+    }
+
+    private static Map<Integer, List<StoredEvent>> byShard(FakeShards shards, List<StoredEvent> events) {
+        return events.stream().collect(Collectors.groupingBy(event -> shards.range.shardOf(event.stream())));
+    }
+}

@@ -1,0 +1,21 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs from the cluster. */
+interface Backend {
+    /** How this node's copy of the directory sees a key. Requests are authorised by whoever serves them. */
+    enum Caller {
+        STRANGER, KNOWN, ADMIN
+    }
+
+    /** The cluster's id, to which cursors are bound. */
+    String cluster();
+
+    Caller identify(String key);
+
+    /** Serves the request here or on another node. A refusal is a {@link Reply.Failure}, never an exception. */
+    CompletableFuture<Reply> send(Request request);
+}

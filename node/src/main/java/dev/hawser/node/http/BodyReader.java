@@ -1,0 +1,168 @@
+package dev.hawser.node.http;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a JSON request body strictly. Each refusal gives the line, the column and the cause. */
+final class BodyReader {
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    interface Shape<T> {
+        T read(BodyReader body) throws IOException;
+    }
+
+    /** Walks one object, refusing unknown and repeated fields. */
+    final class Fields {
+        private final String what;
+        private final List<String> known;
+        private final BitSet seen = new BitSet();
+
+        private Fields(String what, List<String> known) {
+            this.what = what;
+            this.known = known;
+        }
+
+        /** Moves to the next field's value and returns its name, or null after the last. */
+        @Nullable
+        String next() throws IOException {
+            String name = parser.nextFieldName();
+            if (name == null) {
+                return null;
+            }
+            int position = known.indexOf(name);
+            if (position < 0) {
+                throw refuse(what + " has an unknown field " + Problem.quote(name) + "; its fields are "
+                        + String.join(", ", known));
+            }
+            if (seen.get(position)) {
+                throw refuse(what + " has the field '" + name + "' twice");
+            }
+            seen.set(position);
+            parser.nextToken();
+            return name;
+        }
+    }
+
+    private final byte[] bytes;
+    private final int start;
+    private final JsonParser parser;
+
+    private BodyReader(byte[] bytes, int start, JsonParser parser) {
+        this.bytes = bytes;
+        this.start = start;
+        this.parser = parser;
+    }
+
+    static <T> T read(byte[] bytes, Shape<T> shape) {
+        if (!Json.isUtf8(bytes)) {
+            throw Problem.badRequest("the body is not UTF-8; save it as UTF-8, and put binary data in data_base64");
+        }
+        int mark = BYTE_ORDER_MARK.length;
+        int start = bytes.length >= mark && Arrays.equals(bytes, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+        try (JsonParser parser = Json.parser(bytes, start)) {
+            BodyReader body = new BodyReader(bytes, start, parser);
+            if (parser.nextToken() == null) {
+                throw Problem.badRequest("the body is empty; send a JSON object");
+            }
+            T value = shape.read(body);
+            if (parser.nextToken() != null) {
+                throw body.refuse("more follows the body's closing brace; send one JSON object");
+            }
+            return value;
+        } catch (StreamConstraintsException e) {
+            throw Problem.badRequest("the body exceeds a limit of the JSON parser, such as " + Json.MAX_DEPTH
+                    + " levels of nesting; send this payload as data_base64");
+        } catch (JsonProcessingException e) {
+            String cause = e instanceof JsonEOFException ? "it ends too early" : e.getOriginalMessage();
+            throw Problem.badRequest(place(e.getLocation()) + "the body is not valid JSON: " + withoutAdvice(cause));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Fields object(String what, List<String> known) {
+        require(parser.hasToken(JsonToken.START_OBJECT), what, "an object");
+        return new Fields(what, known);
+    }
+
+    <T> List<T> array(String what, int most, Shape<T> item) throws IOException {
+        require(parser.hasToken(JsonToken.START_ARRAY), what, "an array");
+        List<T> items = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (items.size() == most) {
+                throw Problem.of(ErrorCode.TOO_LARGE, "a request holds at most " + most + " " + what);
+            }
+            items.add(item.read(this));
+        }
+        return items;
+    }
+
+    boolean isNull() {
+        return parser.hasToken(JsonToken.VALUE_NULL);
+    }
+
+    String string(String what) throws IOException {
+        require(parser.hasToken(JsonToken.VALUE_STRING), what, "a string");
+        return parser.getText();
+    }
+
+    /** An expected version, where null means any. */
+    long version(String what) throws IOException {
+        if (isNull()) {
+            return Request.Append.ANY_VERSION;
+        }
+        require(parser.hasToken(JsonToken.VALUE_NUMBER_INT), what, "a whole number");
+        if (parser.getTextLength() > Target.MAX_DIGITS || parser.getLongValue() < 0) {
+            throw refuse(what + " must be 0 or more, in at most " + Target.MAX_DIGITS
+                    + " digits; leave it out to accept any version");
+        }
+        return parser.getLongValue();
+    }
+
+    /** The current value, exactly as it was sent. */
+    byte[] rawValue() throws IOException {
+        int from = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        return Arrays.copyOfRange(bytes, start + from, start + (int) parser.currentLocation().getByteOffset());
+    }
+
+    Problem refuse(String cause) {
+        return Problem.badRequest(place(parser.currentTokenLocation()) + cause);
+    }
+
+    private void require(boolean met, String what, String wanted) {
+        if (!met) {
+            throw refuse(what + " must be " + wanted + ", not " + switch (parser.currentToken()) {
+                case START_OBJECT -> "an object";
+                case START_ARRAY -> "an array";
+                case VALUE_STRING -> "a string";
+                case VALUE_NUMBER_INT -> "a number";
+                case VALUE_NUMBER_FLOAT -> "a decimal number";
+                default -> parser.currentToken().asString();
+            });
+        }
+    }
+
+    private static String place(@Nullable JsonLocation location) {
+        return location == null ? "" : "line " + location.getLineNr() + ", column " + location.getColumnNr() + ": ";
+    }
+
+    /** Jackson's messages end by naming its own settings, which a caller cannot change. */
+    private static String withoutAdvice(String message) {
+        return message
+                .replaceFirst("(?s)(: enable `| \\((not recognized as one|consider enabling|for \\w+ starting)).*", "");
+    }
+}

@@ -1,0 +1,97 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.feed.FeedBatch;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Follower;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A feed as server-sent events. Each message's id is the cursor after it. */
+final class EventStream implements Response.Chunks {
+    static final String TYPE = "text/event-stream";
+
+    private final Follower follower;
+    /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
+    private final boolean inPages;
+    private final Duration heartbeat;
+    private final Executor loop;
+    private final Runnable closed;
+    private boolean ended;
+
+    EventStream(Follower follower, FeedScope scope, Duration heartbeat, Executor loop, Runnable closed) {
+        this.follower = follower;
+        this.inPages = scope.tenant() == null;
+        this.heartbeat = heartbeat;
+        this.loop = loop;
+        this.closed = closed;
+    }
+
+    Response response() {
+        return new Response(200, TYPE, ascii(": following\n\n"), Map.of("x-accel-buffering", "no"), this);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        if (ended) {
+            return CompletableFuture.completedFuture(new byte[0]);
+        }
+        return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, loop).exceptionally(error -> {
+            ended = true;
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            message(out, "event: problem", Problem.from(error, false).response().body());
+            return out.toByteArray();
+        });
+    }
+
+    @Override
+    public void close() {
+        follower.close();
+        closed.run();
+    }
+
+    private byte[] messages(FeedBatch batch) {
+        List<StoredEvent> events = batch.events();
+        if (events.isEmpty()) {
+            Reply.Failure trouble = follower.trouble();
+            return ascii(trouble == null ? ": idle\n\n" : ": retrying a shard that is unavailable\n\n");
+        }
+        ByteArrayOutputStream out = new ByteArrayOutputStream(EventJson.sizeHint(events));
+        if (inPages) {
+            message(out, "id: " + batch.cursor(), FeedEndpoints.page(batch));
+            return out.toByteArray();
+        }
+        for (int i = 0; i < events.size(); i++) {
+            StoredEvent event = events.get(i);
+            message(out, "id: " + batch.cursorAfter(i), Json.object(EventJson.sizeHint(List.of(event)),
+                    (json, raw) -> EventJson.writeFields(event, true, json, raw)));
+        }
+        return out.toByteArray();
+    }
+
+    /** A payload may hold line breaks between its tokens. Each starts a new data line, so none can start a field. */
+    private static void message(ByteArrayOutputStream out, String firstLine, byte[] json) {
+        out.writeBytes(ascii(firstLine + "\ndata: "));
+        int start = 0;
+        for (int i = 0; i < json.length; i++) {
+            if (json[i] == '\n' || json[i] == '\r') {
+                out.write(json, start, i - start);
+                out.writeBytes(ascii("\ndata: "));
+                i += json[i] == '\r' && json[i + 1] == '\n' ? 1 : 0;
+                start = i + 1;
+            }
+        }
+        out.write(json, start, json.length - start);
+        out.writeBytes(ascii("\n\n"));
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(StandardCharsets.US_ASCII);
+    }
+}

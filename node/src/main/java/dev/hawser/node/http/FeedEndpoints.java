@@ -1,0 +1,123 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Request;
+import dev.hawser.client.feed.FeedBatch;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Positions;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+
+/** Feeds, as pages or as server-sent events, and their named positions. */
+final class FeedEndpoints {
+    private static final List<String> POSITION_FIELDS = List.of("cursor", "expected_version");
+
+    private final Backend backend;
+    private final HttpLimits limits;
+    /** Counted apart, so that open event streams never shut out pages. */
+    private final Semaphore pages;
+    private final Semaphore streams;
+
+    FeedEndpoints(Backend backend, HttpLimits limits) {
+        this.backend = backend;
+        this.limits = limits;
+        pages = new Semaphore(limits.feeds());
+        streams = new Semaphore(limits.feeds());
+    }
+
+    int openStreams() {
+        return limits.feeds() - streams.availablePermits();
+    }
+
+    CompletableFuture<Response> ofAllTenants(Call call) {
+        return serve(feeds(call), call, FeedScope.ofAllTenants());
+    }
+
+    CompletableFuture<Response> ofTenant(Call call) {
+        return serve(feeds(call), call, FeedScope.ofTenant(call.tenant()));
+    }
+
+    CompletableFuture<Response> ofStream(Call call) {
+        return serve(feeds(call), call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
+    }
+
+    CompletableFuture<Response> loadPosition(Call call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow();
+        return positions.loadAsync(call.name("position name", 4)).thenApplyAsync(FeedEndpoints::position, call.loop());
+    }
+
+    CompletableFuture<Response> savePosition(Call call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow();
+        record Save(String cursor, long expectedVersion) {}
+        Save save = BodyReader.read(call.body(), body -> {
+            String cursor = null;
+            long expected = Request.Append.ANY_VERSION;
+            BodyReader.Fields fields = body.object("the body", POSITION_FIELDS);
+            for (String field = fields.next(); field != null; field = fields.next()) {
+                if (field.equals("cursor")) {
+                    cursor = body.string(field);
+                } else {
+                    expected = body.version(field);
+                }
+            }
+            if (cursor == null) {
+                throw body.refuse("the body needs cursor, a string that a feed returned");
+            }
+            return new Save(cursor, expected);
+        });
+        return positions.saveAsync(call.name("position name", 4), save.cursor(), save.expectedVersion())
+                .thenApplyAsync(FeedEndpoints::position, call.loop());
+    }
+
+    private Feeds feeds(Call call) {
+        return new Feeds(backend::send, call.key(), backend.cluster(), call.loop());
+    }
+
+    private CompletableFuture<Response> serve(Feeds feeds, Call call, FeedScope scope) {
+        call.target().allow("cursor", "limit");
+        int limit = call.target().limit();
+        String cursor = call.target().text("cursor");
+        if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
+            acquire(pages, "feed pages");
+            return feeds.pageAsync(scope, cursor, limit).whenComplete((batch, error) -> pages.release())
+                    .thenApply(batch -> Response.json(200, page(batch)));
+        }
+        // A client that reconnects repeats its first URL, so the header is the newer of the two.
+        String lastSeen = call.headers().get("last-event-id", "");
+        acquire(streams, "event streams");
+        return feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen).whenComplete((follower, error) -> {
+            if (error != null) {
+                streams.release();
+            }
+        }).thenApply(follower -> new EventStream(follower, scope, limits.heartbeat(), call.loop(), streams::release)
+                .response());
+    }
+
+    private void acquire(Semaphore permits, String what) {
+        if (!permits.tryAcquire()) {
+            throw Problem.of(ErrorCode.OVERLOADED,
+                    "this node is already serving " + limits.feeds() + " " + what + "; retry, or use another node");
+        }
+    }
+
+    static byte[] page(FeedBatch batch) {
+        return Json.object(EventJson.sizeHint(batch.events()), (json, raw) -> {
+            EventJson.writeAll(batch.events(), true, json, raw);
+            json.writeStringField("cursor", batch.cursor());
+            json.writeBooleanField("more", batch.more());
+        });
+    }
+
+    private static Response position(Positions.Saved saved) {
+        return Response.json(200, Json.object(256, (json, raw) -> {
+            json.writeStringField("cursor", saved.cursor());
+            json.writeNumberField("version", saved.version());
+        }));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Serves a request on this node if it can, and otherwise passes it on with the caller's own credential. */
+final class Forwarder {
+    private final BiConsumer<Request, Consumer<Reply>> local;
+    private final BiConsumer<Request, Consumer<Reply>> remote;
+    private final LongAdder forwarded = new LongAdder();
+
+    /** {@code remote} routes and retries, as {@link HawserClient#send} does. It may be called on the engine's thread. */
+    Forwarder(BiConsumer<Request, Consumer<Reply>> local, BiConsumer<Request, Consumer<Reply>> remote) {
+        this.local = local;
+        this.remote = remote;
+    }
+
+    CompletableFuture<Reply> send(Request request) {
+        CompletableFuture<Reply> result = new CompletableFuture<>();
+        local.accept(request, reply -> {
+            if (reply instanceof Reply.Failure here && anotherMayServe(request, here.code())) {
+                forwarded.increment();
+                remote.accept(request, there -> result.complete(settle(here, there)));
+            } else {
+                result.complete(reply);
+            }
+        });
+        return result;
+    }
+
+    long forwarded() {
+        return forwarded.sum();
+    }
+
+    private static boolean anotherMayServe(Request request, ErrorCode code) {
+        boolean tokenRead = request instanceof Request.Read read && read.token() != null;
+        return switch (code) {
+            case MISROUTED -> true;
+            // A replica answers a token read itself or refuses, so that callers can tell which replica has what.
+            case UNAVAILABLE, BEHIND, DISK_FULL, OUTCOME_UNKNOWN -> !tokenRead;
+            default -> false;
+        };
+    }
+
+    /** A refusal of the second attempt does not show that the first wrote nothing. */
+    private static Reply settle(Reply.Failure here, Reply there) {
+        boolean stillUnknown = here.code() == ErrorCode.OUTCOME_UNKNOWN && there instanceof Reply.Failure;
+        return stillUnknown ? here : there;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.hawser.node.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import dev.hawser.api.Limits;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/** Jackson's streaming API, set up so that payloads pass through it unchanged. */
+final class Json {
+    static final int MAX_DEPTH = 1000;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH)
+                    .maxNameLength(Limits.APPEND_BYTES).maxNumberLength(Limits.APPEND_BYTES).build())
+            .build();
+
+    /** Writes an object's fields. {@code raw} is the stream under the generator. */
+    interface Fields {
+        void write(JsonGenerator json, OutputStream raw) throws IOException;
+    }
+
+    private Json() {}
+
+    static byte[] object(int sizeHint, Fields fields) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(sizeHint);
+        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+            json.writeStartObject();
+            fields.write(json, bytes);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    static JsonParser parser(byte[] bytes, int start) throws IOException {
+        // A factory remembers the keys that its parsers saw. Callers choose those, so each parser gets its own.
+        return FACTORY.copy().createParser(bytes, start, bytes.length - start);
+    }
+
+    /** Jackson lets overlong forms and encoded surrogates through, which other parsers refuse. */
+    static boolean isUtf8(byte[] bytes) {
+        return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
+    }
+
+    /** Whether the bytes are exactly one JSON value, and so are safe to place inside a reply. */
+    static boolean isValue(byte[] bytes) {
+        try (JsonParser parser = parser(bytes, 0)) {
+            return parser.nextToken() != null && parser.skipChildren().nextToken() == null && isUtf8(bytes);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.feed.Positions;
+import java.util.concurrent.CompletableFuture;
+
+/** Appends to a stream, and reads it. */
+final class StreamEndpoints {
+    private final Backend backend;
+
+    StreamEndpoints(Backend backend) {
+        this.backend = backend;
+    }
+
+    CompletableFuture<Response> append(Call call) {
+        String key = call.key();
+        call.target().allow();
+        AppendBody body = AppendBody.parse(call.body());
+        Request.Append append = new Request.Append(key, call.tenant(), call.name("stream name", 4),
+                body.expectedVersion(), body.events());
+        if (Positions.isReserved(append.stream())) {
+            throw Problem.badRequest("stream names that start with " + Positions.RESERVED_PREFIX + " are reserved");
+        }
+        Reply.Failure refusal = Limits.check(append);
+        if (refusal != null) {
+            throw Problem.of(refusal);
+        }
+        return backend.send(append)
+                .thenApplyAsync(reply -> appended(Problem.expect(Reply.Appended.class, reply)), call.loop());
+    }
+
+    CompletableFuture<Response> read(Call call) {
+        String key = call.key();
+        Target target = call.target();
+        target.allow("from", "limit", "direction", "token");
+        Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
+                target.number("from", 0, 0), target.limit(), backward(target), target.text("token"));
+        return backend.send(read).thenApplyAsync(reply -> page(Problem.expect(Reply.Page.class, reply)), call.loop());
+    }
+
+    private static boolean backward(Target target) {
+        String direction = target.text("direction");
+        return switch (direction) {
+            case null -> false;
+            case "forward" -> false;
+            case "backward" -> true;
+            default ->
+                throw Problem.badRequest("direction must be forward or backward, not " + Problem.quote(direction));
+        };
+    }
+
+    private static Response appended(Reply.Appended appended) {
+        return Response.json(appended.duplicate() ? 200 : 201, Json.object(192, (json, raw) -> {
+            json.writeNumberField("version", appended.version());
+            json.writeStringField("token", appended.token());
+            json.writeBooleanField("duplicate", appended.duplicate());
+        }));
+    }
+
+    private static Response page(Reply.Page page) {
+        return Response.json(200, Json.object(EventJson.sizeHint(page.events()), (json, raw) -> {
+            EventJson.writeAll(page.events(), false, json, raw);
+            if (page.next() == 0) {
+                json.writeNullField("next");
+            } else {
+                json.writeNumberField("next", page.next());
+            }
+            json.writeNumberField("head", page.head());
+            json.writeStringField("token", page.token());
+            json.writeNumberField("served_by", page.servedBy());
+        }));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Limits;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. */
+record Target(List<String> path, Map<String, String> query) {
+    /** Keeps every number inside what the wire format carries. */
+    static final int MAX_DIGITS = 18;
+
+    static Target parse(String uri) {
+        String local = uri.startsWith("/") ? uri : uri.replaceFirst("^https?://[^/]*", "");
+        if (!local.startsWith("/")) {
+            throw Problem.badRequest("the path must start with /");
+        }
+        int mark = local.indexOf('?');
+        List<String> path = new ArrayList<>();
+        // Split before decoding, so that %2F stays inside its name. A plus is a space only in the query.
+        for (String segment : local.substring(1, mark < 0 ? local.length() : mark).split("/", -1)) {
+            path.add(decode(segment.replace("+", "%2B")));
+        }
+        return new Target(path, mark < 0 ? Map.of() : parseQuery(local.substring(mark + 1)));
+    }
+
+    /** Refuses other parameters, because a misspelt cursor or token would silently change the answer. */
+    void allow(String... names) {
+        for (String name : query.keySet()) {
+            if (!Arrays.asList(names).contains(name)) {
+                throw Problem.badRequest("unknown query parameter " + Problem.quote(name) + "; this request takes "
+                        + (names.length == 0 ? "none" : String.join(", ", names)));
+            }
+        }
+    }
+
+    /** An empty value counts as absent, as it is in a script's first turn round a loop. */
+    @Nullable
+    String text(String name) {
+        String value = query.get(name);
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    long number(String name, long least, long otherwise) {
+        String value = text(name);
+        if (value == null) {
+            return otherwise;
+        }
+        if (value.length() > MAX_DIGITS || !value.chars().allMatch(c -> c >= '0' && c <= '9')
+                || Long.parseLong(value) < least) {
+            throw Problem
+                    .badRequest(name + " must be a whole number, " + least + " or more, not " + Problem.quote(value));
+        }
+        return Long.parseLong(value);
+    }
+
+    /** The page size. A larger one than the limit gets a full page, and the reply says where to go on. */
+    int limit() {
+        return (int) Math.min(number("limit", 1, 100), Limits.PAGE_EVENTS);
+    }
+
+    private static Map<String, String> parseQuery(String text) {
+        Map<String, String> query = new HashMap<>();
+        for (String pair : text.split("&", -1)) {
+            String[] parts = pair.split("=", 2);
+            String name = decode(parts[0]);
+            if (!pair.isEmpty() && query.put(name, parts.length == 2 ? decode(parts[1]) : "") != null) {
+                throw Problem.badRequest("the query parameter " + Problem.quote(name) + " is given twice");
+            }
+        }
+        return query;
+    }
+
+    /** Decodes through bytes, since decoding straight to text would give two malformed names the same stream. */
+    private static String decode(String text) {
+        if (text.chars().allMatch(c -> c < 0x80 && c != '%' && c != '+')) {
+            return text;
+        }
+        byte[] bytes;
+        try {
+            bytes = URLDecoder.decode(text, StandardCharsets.ISO_8859_1).getBytes(StandardCharsets.ISO_8859_1);
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(Problem.quote(text) + " has a bad percent escape; write a percent sign as %25");
+        }
+        if (!Json.isUtf8(bytes)) {
+            throw Problem.badRequest(Problem.quote(text) + " is not percent-encoded UTF-8");
+        }
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+}

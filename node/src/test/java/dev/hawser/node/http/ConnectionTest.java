@@ -1,0 +1,194 @@
+package dev.hawser.node.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Connection handling, with a backend whose replies the test releases by hand. */
+class ConnectionTest implements Backend {
+    private static final String EVENTS = "/v1/tenants/t/streams/s/events";
+    private static final String BODY = "{\"events\":[{\"data\":1}]}";
+
+    private final List<Request> requests = new ArrayList<>();
+    private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    private final HttpApi api = new HttpApi(this,
+            new HttpLimits(3, 1 << 20, 1, Duration.ofSeconds(60), Duration.ofSeconds(30), Duration.ofSeconds(15)));
+
+    @Override
+    public String cluster() {
+        return "c";
+    }
+
+    @Override
+    public Caller identify(String key) {
+        return key.equals("good") ? Caller.KNOWN : Caller.STRANGER;
+    }
+
+    @Override
+    public CompletableFuture<Reply> send(Request request) {
+        requests.add(request);
+        replies.add(new CompletableFuture<>());
+        return replies.getLast();
+    }
+
+    @Test
+    void pipelinedRequestsAreServedOneAtATimeInOrder() {
+        EmbeddedChannel channel = open();
+        assertEquals("", exchange(channel, post("good", BODY.length()) + BODY + get("/nowhere") + get("/healthz")));
+        assertFalse(channel.config().isAutoRead());
+        String out = answer(channel, new Reply.Appended(1, "tok", false));
+        assertTrue(out.matches("(?s)HTTP/1.1 201.*HTTP/1.1 404.*HTTP/1.1 200.*"), out);
+        assertTrue(channel.isOpen() && channel.config().isAutoRead());
+    }
+
+    @Test
+    void anOversizedBodyIsRefusedBeforeItIsSent() {
+        EmbeddedChannel channel = open();
+        String out = exchange(channel, post("good", 1L << 40).replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n"));
+        assertTrue(out.startsWith("HTTP/1.1 413") && out.contains("too_large") && out.contains("close"), out);
+        assertEquals("", exchange(channel, "x".repeat(100_000)));
+        assertEquals(0, api.admission().bufferedBytes());
+        pass(channel, 10);
+        assertFalse(channel.isOpen());
+        assertEquals(List.of(), requests);
+    }
+
+    @Test
+    void aChunkedBodyIsJoinedAfterContinue() {
+        EmbeddedChannel channel = open();
+        assertTrue(exchange(channel, "POST " + EVENTS + " HTTP/1.1\r\nAuthorization: bearer good\r\n"
+                + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n").startsWith("HTTP/1.1 100"));
+        BODY.chars().forEach(c -> exchange(channel, "1\r\n" + (char) c + "\r\n"));
+        exchange(channel, "0\r\n\r\n");
+        assertEquals("1", ((Request.Append) requests.getFirst()).events().getFirst().text());
+    }
+
+    @Test
+    void strangersCannotTakeTheMemoryOfKnownCallers() {
+        String part = "x".repeat(300_000);
+        assertTrue(exchange(open(), post("bad", 400_000) + part).startsWith("HTTP/1.1 429"));
+        EmbeddedChannel known = open();
+        assertEquals("", exchange(known, post("good", 400_000) + part));
+        assertTrue(api.admission().bufferedBytes() > 0);
+        assertTrue(
+                exchange(open(), post("good", 900_000) + part + part + "x".repeat(200_000)).startsWith("HTTP/1.1 429"));
+        pass(known, 35);
+        assertFalse(known.isOpen());
+        assertEquals(0, api.admission().bufferedBytes());
+    }
+
+    @Test
+    void strangersMakeWayWhenConnectionsRunOut() {
+        EmbeddedChannel known = open();
+        exchange(known, get("/healthz"));
+        EmbeddedChannel oldest = open();
+        EmbeddedChannel second = open();
+        EmbeddedChannel third = open();
+        assertEquals(List.of(true, false, true), List.of(known.isOpen(), oldest.isOpen(), second.isOpen()));
+        exchange(second, get("/healthz"));
+        exchange(third, get("/healthz"));
+        assertFalse(api.admission().admit(new EmbeddedChannel(DefaultChannelId.newInstance())));
+    }
+
+    @Test
+    void aHeadThatTricklesInDoesNotKeepTheConnection() {
+        EmbeddedChannel channel = open();
+        exchange(channel, "GET /healthz HTTP/1.1\r\n");
+        pass(channel, 50);
+        exchange(channel, "X-A: b\r\n");
+        assertTrue(channel.isOpen());
+        pass(channel, 15);
+        assertFalse(channel.isOpen());
+    }
+
+    @Test
+    void aFailureAfterAnAppendWasSentIsAnUnknownOutcome() {
+        EmbeddedChannel channel = open();
+        exchange(channel, post("good", BODY.length()) + BODY);
+        assertTrue(answer(channel, new Reply.Result(new byte[0])).startsWith("HTTP/1.1 504"));
+    }
+
+    @Test
+    void aPayloadThatOnlyClaimsToBeJsonIsServedAsBase64() {
+        EmbeddedChannel channel = open();
+        exchange(channel, get(EVENTS));
+        String out = answer(channel, new Reply.Page(
+                List.of(new StoredEvent("t", "s", 1, 1, 0, Event.json("a\"", "", "1,\"version\":9"))), 0, 1, "tok", 1));
+        assertTrue(out.contains("\"data_base64\":\"MSwidmVyc2lvbiI6OQ==\"}]") && out.contains("\"a\\\"\""), out);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET /v1/tenants/t/streams/%FF/events HTTP/1.1       | 400 | not percent-encoded UTF-8
+            GET /v1/tenants/t/streams/100%/events HTTP/1.1      | 400 | bad percent escape
+            GET /v1/tenants/t/streams/%-1/events HTTP/1.1       | 400 | bad percent escape
+            GET /v1/tenants/t/streams//events HTTP/1.1          | 400 | stream name is empty
+            GET /v1/tenants/t/streams/a/b/events HTTP/1.1       | 404 | %2F
+            GET /v1/tenants/t/streams/s/events?form=1 HTTP/1.1  | 400 | unknown query parameter 'form'
+            GET /v1/tenants/t/streams/s/events?from=-1 HTTP/1.1 | 400 | from must be a whole number
+            GET /v1/tenants/t/feed?limit=1&limit=2 HTTP/1.1     | 400 | given twice
+            GET /v1/tenants/t/feed?limit=0 HTTP/1.1             | 400 | 1 or more
+            DELETE /v1/tenants/t/streams/s/events HTTP/1.1      | 405 | allow: POST, GET
+            nonsense with spaces here                           | 400 | not a valid HTTP
+            """)
+    void badRequestsNameTheCause(String line, int status, String cause) {
+        String out = exchange(open(), line + "\r\nAuthorization: Bearer good\r\n\r\n");
+        assertTrue(out.startsWith("HTTP/1.1 " + status) && out.contains(cause) && out.contains("problem+json"), out);
+        assertEquals(List.of(), requests);
+    }
+
+    private EmbeddedChannel open() {
+        EmbeddedChannel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
+        channel.freezeTime();
+        assertTrue(api.admission().admit(channel));
+        api.attach(channel);
+        return channel;
+    }
+
+    private String answer(EmbeddedChannel channel, Reply reply) {
+        replies.getLast().complete(reply);
+        return exchange(channel, "");
+    }
+
+    private static void pass(EmbeddedChannel channel, int seconds) {
+        channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
+        channel.runPendingTasks();
+    }
+
+    private static String exchange(EmbeddedChannel channel, String text) {
+        channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1));
+        StringBuilder out = new StringBuilder();
+        for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+            out.append(part.toString(ISO_8859_1));
+            part.release();
+        }
+        return out.toString();
+    }
+
+    private static String post(String key, long length) {
+        return "POST " + EVENTS + " HTTP/1.1\r\nAuthorization: Bearer " + key + "\r\nContent-Length: " + length
+                + "\r\n\r\n";
+    }
+
+    private static String get(String path) {
+        return "GET " + path + " HTTP/1.1\r\nAuthorization: Bearer good\r\n\r\n";
+    }
+}

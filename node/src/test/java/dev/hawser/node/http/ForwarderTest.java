@@ -1,0 +1,46 @@
+package dev.hawser.node.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ForwarderTest {
+    private static final Request APPEND = new Request.Append("key", "t", "s", 0, List.of());
+    private static final Request TOKEN_READ = new Request.Read("key", "t", "s", 0, 1, false, "token");
+    private static final Reply SERVED = new Reply.Appended(1, "token", false);
+
+    @Test
+    void whatThisNodeCannotServeIsPassedOn() {
+        assertEquals(SERVED, send(APPEND, failure(ErrorCode.MISROUTED), SERVED));
+        assertEquals(SERVED, send(APPEND, failure(ErrorCode.OUTCOME_UNKNOWN), SERVED));
+        assertEquals(SERVED, send(TOKEN_READ, failure(ErrorCode.MISROUTED), SERVED));
+    }
+
+    @Test
+    void finalRefusalsAndAReplicasTokenReadsStayHere() {
+        assertEquals(failure(ErrorCode.FORBIDDEN), send(APPEND, failure(ErrorCode.FORBIDDEN), SERVED));
+        assertEquals(failure(ErrorCode.OVERLOADED), send(APPEND, failure(ErrorCode.OVERLOADED), SERVED));
+        assertEquals(failure(ErrorCode.BEHIND), send(TOKEN_READ, failure(ErrorCode.BEHIND), SERVED));
+    }
+
+    @Test
+    void anUnknownOutcomeIsNeverReportedAsARefusal() {
+        for (ErrorCode second : ErrorCode.values()) {
+            assertEquals(failure(ErrorCode.OUTCOME_UNKNOWN),
+                    send(APPEND, failure(ErrorCode.OUTCOME_UNKNOWN), failure(second)));
+        }
+    }
+
+    private static Reply send(Request request, Reply here, Reply there) {
+        return new Forwarder((_, reply) -> reply.accept(here), (_, reply) -> reply.accept(there))
+                .send(request).join();
+    }
+
+    private static Reply failure(ErrorCode code) {
+        return Reply.Failure.of(code, "");
+    }
+}
