@@ -1,0 +1,122 @@
+package dev.hawser.directory;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NodesTest {
+    private final TestCluster cluster = new TestCluster(15, 3, 60);
+    private final Directory directory = cluster.directory;
+
+    private List<Integer> peersOf(int node) {
+        return List.copyOf(cluster.topology().shardPeers(node));
+    }
+
+    @Test
+    void removalCutsOffAndReplacesInOneRecord() {
+        int node = cluster.genesis.voters(Shards.DIRECTORY).getFirst();
+        List<Integer> held = directory.hostedShards(node);
+        assertNull(cluster.run(new Change.RemoveNode(node)));
+        assertEquals(KeyRank.NONE_VALID, directory.keyFloor(node));
+        assertEquals(Map.of(), directory.peersOf(node));
+        assertTrue(directory.routes().shards().stream().noneMatch(members -> members.contains(node)));
+        for (int shard : held) {
+            assertEquals(1, directory.orderedAt(shard, 1));
+            assertEquals(5, directory.voters(shard, 1).size());
+            assertFalse(directory.voters(shard, 1).contains(node));
+        }
+        cluster.settleAll();
+        assertEquals(List.of(), directory.hostedShards(node));
+        assertEquals("node " + node + " has been removed", cluster.run(new Change.RestoreNode(node)));
+        assertNotNull(cluster.run(new Change.AddNode(TestCluster.spec(node, "z0"))));
+        assertFalse(directory.wantsReport(cluster.keyInUse(node, 2)));
+    }
+
+    @Test
+    void aPlacementMustReplaceTheNewestGeneration() {
+        List<Integer> voters = List.of(1, 2, 3, 4, 5);
+        assertNull(cluster.run(new Change.Place(0, 0, voters)));
+        assertNotNull(cluster.run(new Change.Place(0, 0, voters)));
+        assertNotNull(cluster.run(new Change.Place(0, 1, List.of(1, 1, 2))));
+        assertNotNull(cluster.run(new Change.Place(0, 1, List.of(1, 2, 16))));
+        assertNotNull(cluster.run(new Change.Place(60, 0, voters)));
+        assertNotNull(cluster.run(new Change.DrainNode(9), new Change.Place(0, 1, List.of(1, 2, 9))));
+        assertEquals(1, directory.orderedGeneration(0));
+    }
+
+    @Test
+    void aMoveSettlesOnlyOnTheNewMembersWord() {
+        List<Integer> old = cluster.genesis.voters(0);
+        List<Integer> moved = IntStream.rangeClosed(1, 15).filter(n -> !old.contains(n)).limit(5).boxed().toList();
+        cluster.run(new Change.Place(0, 0, moved));
+        Position position = Position.origin(directory.cluster(), 0);
+        Claim claim = new Claim(0, position, 1);
+        cluster.commit(Directory.settledReport(new Checkpoint(claim,
+                old.stream().map(node -> cluster.signer(node).seal(claim.digest(directory.cluster()))).toList())));
+        assertTrue(directory.hosts(0, old.getFirst()) && directory.hosts(0, moved.getFirst()));
+
+        assertEquals(Set.of(0), cluster.commit(cluster.settled(0)).changedShards());
+        assertFalse(directory.hosts(0, old.getFirst()));
+        assertEquals(moved, directory.routes().shards().getFirst());
+        assertFalse(directory.wantsReport(cluster.settled(0)));
+    }
+
+    @Test
+    void repairTakesAMajorityOfTheNodesPeers() {
+        List<Integer> peers = peersOf(1);
+        int stranger = IntStream.rangeClosed(2, 15).filter(node -> !peers.contains(node)).findFirst().orElseThrow();
+        assertFalse(directory.wantsReport(cluster.absence(1, stranger)));
+        for (int peer : peers.subList(0, peers.size() / 2)) {
+            byte[] report = cluster.absence(1, peer);
+            cluster.commit(report);
+            assertFalse(directory.wantsReport(report));
+            cluster.commit(cluster.absence(1, peer));
+        }
+        assertEquals(NodeState.ACTIVE, cluster.topology().node(1).state());
+
+        cluster.commit(cluster.absence(1, peers.getLast()));
+        assertEquals(NodeState.ABSENT, cluster.topology().node(1).state());
+        assertTrue(new Spread(cluster.topology()).sets().allMatch(set -> set.size() == 5 && !set.contains(1)));
+    }
+
+    @Test
+    void oldReportsDoNotAddUp() {
+        for (int peer : peersOf(1)) {
+            cluster.commit(cluster.absence(1, peer));
+            cluster.nowMillis += Absences.FRESH_MILLIS + 1;
+        }
+        assertEquals(NodeState.ACTIVE, cluster.topology().node(1).state());
+    }
+
+    @Test
+    void repairNeverShrinksAShard() {
+        TestCluster five = new TestCluster(5, 5, 4);
+        IntStream.rangeClosed(2, 5).forEach(peer -> five.commit(five.absence(1, peer)));
+        assertEquals(five.genesis.topology().placements(), five.topology().placements());
+    }
+
+    @Test
+    void aCopyThatReplaysTheLogEndsTheSame() {
+        cluster.run(new Change.RemoveNode(3), new Change.DrainNode(4));
+        peersOf(1).forEach(peer -> cluster.commit(cluster.absence(1, peer)));
+        cluster.settleAll();
+        Directory copy = new Directory(Genesis.decode(cluster.genesis.encode()));
+        cluster.log.forEach(copy::apply);
+        assertEquals(directory.position(), copy.position());
+        assertEquals(cluster.topology().placements(), copy.topology().placements());
+        assertEquals(cluster.topology().nodes(), copy.topology().nodes());
+    }
+}

@@ -1,0 +1,147 @@
+package dev.hawser.directory;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A directory, with the keys to write its log as its members would. */
+final class TestCluster {
+    final SplittableRandom random = new SplittableRandom(1);
+    final List<SigningKey> authorities = new ArrayList<>(List.of(SigningKey.generate(random)));
+    final BearerKey adminKey = BearerKey.generate(random);
+    final Genesis genesis;
+    final Directory directory;
+    final List<Delta> log = new ArrayList<>();
+    long nowMillis = 1_000_000;
+    private final Map<List<Long>, Signer> signers = new HashMap<>();
+
+    TestCluster(int nodes, int zones, int shards) {
+        this(specs(nodes, zones), shards, Genesis.DEFAULT_SETS_PER_NODE);
+    }
+
+    TestCluster(List<NodeSpec> nodes, int shards, int setsPerNode) {
+        genesis = Genesis.create(nodes, shards, 5, setsPerNode,
+                AuthorityKey.first(authorities.getFirst().publicKey(), new byte[]{1}), adminKey.hash());
+        directory = new Directory(genesis);
+    }
+
+    static List<NodeSpec> specs(int nodes, int zones) {
+        return IntStream.rangeClosed(1, nodes).mapToObj(id -> spec(id, "z" + id % zones)).toList();
+    }
+
+    static NodeSpec spec(int id, String zone) {
+        return new NodeSpec(id, zone, "n" + id + ":1", "n" + id + ":2", "n" + id + ":3");
+    }
+
+    Topology topology() {
+        return directory.topology();
+    }
+
+    Signer signer(int node, long rank) {
+        return signers.computeIfAbsent(List.of((long) node, rank), _ -> {
+            SigningKey key = SigningKey.generate(random);
+            return new Signer(genesis.cluster(), Enrolment.issue(genesis.cluster(),
+                    authorities.get(KeyRank.authority(rank)), node, rank, key.publicKey()), key);
+        });
+    }
+
+    Signer signer(int node) {
+        return signer(node, directory.keyFloor(node));
+    }
+
+    /** Sealed by the fewest members that make a majority. */
+    Checkpoint checkpoint(int shard, Position position, int generation) {
+        Claim claim = new Claim(shard, position, generation);
+        List<Integer> voters = directory.voters(shard, generation);
+        return new Checkpoint(claim,
+                voters.stream().filter(node -> !topology().node(node).removed()).limit(voters.size() / 2 + 1)
+                        .map(node -> signer(node).seal(claim.digest(genesis.cluster()))).toList());
+    }
+
+    Delta delta(Position after, List<byte[]> records) {
+        List<Entry> entries = new ArrayList<>();
+        Position last = after;
+        for (byte[] record : records) {
+            Draft draft = new Draft(Id128.ZERO, "", "", Id128.ZERO, List.of(Event.binary("r", "", record)));
+            entries.add(new Entry(genesis.cluster(), Shards.DIRECTORY, 1, last.index() + 1, last.hash(),
+                    new Batch(last.index() + 1, nowMillis, draft)));
+            last = entries.getLast().position();
+        }
+        return new Delta(entries, checkpoint(Shards.DIRECTORY, last, directory.settledGeneration(Shards.DIRECTORY)));
+    }
+
+    Directory.Applied commit(byte[] record) {
+        log.add(delta(directory.position(), List.of(record)));
+        Directory.Applied applied = directory.apply(log.getLast());
+        Invariant.check(applied.advanced(), "the test's delta is accepted");
+        return applied;
+    }
+
+    Order order(List<? extends Change> changes) {
+        return new Order(Id128.random(random), "ada", nowMillis, List.copyOf(changes));
+    }
+
+    byte[] sign(Order order, int authority) {
+        return order.sign(genesis.cluster(), authority, authorities.get(authority));
+    }
+
+    /** Returns the refusal, or null. */
+    String run(List<? extends Change> changes) {
+        Order order = order(changes);
+        commit(sign(order, topology().authorities().size() - 1));
+        return directory.outcome(order.id()).refusal();
+    }
+
+    String run(Change... changes) {
+        return run(List.of(changes));
+    }
+
+    Change.CreateTenant tenant(String name, int width) {
+        return new Change.CreateTenant(name, Id128.random(random), width, 0);
+    }
+
+    Change.PublishAuthority nextAuthority() {
+        SigningKey previous = authorities.getLast();
+        authorities.add(SigningKey.generate(random));
+        return new Change.PublishAuthority(AuthorityKey.next(genesis.cluster(), previous, authorities.size() - 1,
+                authorities.getLast().publicKey(), new byte[]{2}, new byte[]{3}));
+    }
+
+    byte[] settled(int shard) {
+        return Directory.settledReport(
+                checkpoint(shard, Position.origin(genesis.cluster(), shard), directory.orderedGeneration(shard)));
+    }
+
+    void settleAll() {
+        topology().shards().filter(shard -> topology().placement(shard).moving())
+                .forEach(shard -> commit(settled(shard)));
+    }
+
+    byte[] absence(int absent, int reporter) {
+        long version = directory.version();
+        return Directory.absenceReport(absent, version,
+                signer(reporter).seal(Directory.absenceDigest(genesis.cluster(), absent, version)));
+    }
+
+    byte[] keyInUse(int node, long rank) {
+        return Directory.keyInUseReport(signer(node, rank).seal(Directory.keyInUseDigest(genesis.cluster())));
+    }
+}
