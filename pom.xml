@@ -14,6 +14,7 @@
     <module>storage</module>
     <module>directory</module>
     <module>engine</module>
+    <module>proof</module>
     <module>transport</module>
     <module>client</module>
     <module>node</module>

@@ -9,7 +9,8 @@ public enum Domain {
                     "hw1.checkpoint"), ENROLMENT("hw1.enrolment"), VOUCH("hw1.vouch"), ORDER("hw1.order"), ABSENCE(
                             "hw1.absence"), CREDENTIAL("hw1.credential"), TOKEN(
                                     "hw1.token"), STREAM_KEY(
-                                            "hw1.stream"), EVENT_KEY("hw1.id"), KEY_IN_USE("hw1.in-use");
+                                            "hw1.stream"), EVENT_KEY(
+                                                    "hw1.id"), KEY_IN_USE("hw1.in-use"), ATTESTATION("hw1.attestation");
 
     private final String tag;
 

@@ -1,0 +1,138 @@
+package dev.hawser.proof;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies an export page by page, in constant memory. Only {@link #finish()} says that what it has seen is true. */
+public final class ExportChecker {
+    private final ExportHead head;
+    private final Hash cluster;
+    private final Deque<Claim> unfinished = new ArrayDeque<>();
+    private Position last;
+    private long entries;
+    private long events;
+
+    public ExportChecker(ExportHead head, TrustRoot root) {
+        head.verify(root);
+        this.head = head;
+        cluster = head.grounds().cluster();
+        head.checkpoints().forEach(checkpoint -> unfinished.add(checkpoint.claim()));
+        last = Position.origin(cluster, unfinished.getFirst().shard());
+        leaveFinishedShards();
+    }
+
+    public ExportHead head() {
+        return head;
+    }
+
+    /** The claims of the shards that are still to come, the current one first. */
+    public List<Claim> unfinished() {
+        return List.copyOf(unfinished);
+    }
+
+    /** The index that the next page must start at. */
+    public long nextIndex() {
+        return last.index() + 1;
+    }
+
+    public long entries() {
+        return entries;
+    }
+
+    public long events() {
+        return events;
+    }
+
+    /** Checks the next page, and hands over the tenant's own entries in it. */
+    public void accept(byte[] page, Consumer<Entry> own) {
+        ProofException.require(!unfinished.isEmpty(), "there is more after the last checkpoint's entry");
+        Claim claim = unfinished.getFirst();
+        WireReader in = new WireReader(page);
+        try {
+            long count = in.i64();
+            WireReader.require(count >= 1 && count <= claim.position().index() - last.index(), "bad entry count");
+            for (long i = 0; i < count; i++) {
+                if (in.bool()) {
+                    own.accept(acceptOwn(claim, Entry.read(cluster, in)));
+                } else {
+                    acceptOther(claim, Header.read(in));
+                }
+            }
+            WireReader.require(!in.hasMore(), "bytes after the page's last entry");
+        } catch (MalformedException e) {
+            throw damaged(e.getMessage());
+        }
+        leaveFinishedShards();
+    }
+
+    /** Throws {@link ProofException} unless every shard has reached its checkpoint. */
+    public void finish() {
+        if (!unfinished.isEmpty()) {
+            Claim claim = unfinished.getFirst();
+            throw ProofException.at(claim.shard(), nextIndex(),
+                    "missing: the file ends here, and the checkpoint is on entry " + claim.position().index());
+        }
+    }
+
+    ProofException damaged(@Nullable String how) {
+        return unfinished.isEmpty()
+                ? new ProofException("there is more after the last checkpoint's entry")
+                : ProofException.at(unfinished.getFirst().shard(), nextIndex(), "damaged: " + how);
+    }
+
+    private Entry acceptOwn(Claim claim, Entry entry) {
+        link(claim, entry.header(), entry.position());
+        if (!(entry.body() instanceof Batch batch) || !batch.owner().equals(head.tenant().id())
+                || !batch.draft().tenant().equals(head.tenant().tenant())) {
+            throw ProofException.at(claim.shard(), entry.index(), "it is not this tenant's");
+        }
+        events += batch.draft().events().size();
+        return entry;
+    }
+
+    private void acceptOther(Claim claim, Header header) {
+        link(claim, header, header.position(cluster));
+        if (header.ownerTag().equals(Header.ownerTag(head.tenant().id(), header.index()))) {
+            throw ProofException.at(claim.shard(), header.index(), "it is this tenant's, and its events are withheld");
+        }
+    }
+
+    private void link(Claim claim, Header header, Position position) {
+        if (header.shard() != claim.shard() || header.index() != nextIndex()) {
+            throw ProofException.at(claim.shard(), nextIndex(), "missing or out of order: entry " + header.index()
+                    + " of shard " + header.shard() + " stands in its place");
+        }
+        if (!header.previous().equals(last.hash())) {
+            throw last.index() == 0
+                    ? ProofException.at(claim.shard(), 1, "altered: it does not link to the start of the shard")
+                    : ProofException.at(claim.shard(), last.index(),
+                            "altered: its hash is not the one that entry " + header.index() + " links to");
+        }
+        last = position;
+        entries++;
+    }
+
+    private void leaveFinishedShards() {
+        while (!unfinished.isEmpty() && last.index() == unfinished.getFirst().position().index()) {
+            Claim claim = unfinished.removeFirst();
+            if (!last.equals(claim.position())) {
+                throw ProofException.at(claim.shard(), last.index(),
+                        "altered, or the end of a rewritten chain: its hash is not the one in the checkpoint");
+            }
+            if (!unfinished.isEmpty()) {
+                last = Position.origin(cluster, unfinished.getFirst().shard());
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.hawser.proof;
+
+import dev.hawser.protocol.log.Entry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An export on disk: a first line, then the head and the pages, each behind its length. */
+public final class ExportFile {
+    private static final byte[] FIRST_LINE = "hawser-export-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int MAX_PART_BYTES = 16 << 20;
+
+    private final InputStream in;
+    private final ExportChecker checker;
+    private long checkedBytes = FIRST_LINE.length;
+
+    /** Reads and verifies the head. */
+    public ExportFile(InputStream in, TrustRoot root) throws IOException {
+        this.in = in;
+        ProofException.require(Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE), "it is not an export");
+        byte[] head = readPart(how -> new ProofException("its head is damaged: " + how));
+        if (head == null) {
+            throw new ProofException("the file ends inside its head");
+        }
+        checker = new ExportChecker(ExportHead.decode(head), root);
+        checkedBytes += Integer.BYTES + head.length;
+    }
+
+    /** Whether a stream, which must support marks, holds an export. */
+    public static boolean startsAt(InputStream in) throws IOException {
+        in.mark(FIRST_LINE.length);
+        boolean export = Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE);
+        in.reset();
+        return export;
+    }
+
+    public static void writeHead(OutputStream out, ExportHead head) throws IOException {
+        out.write(FIRST_LINE);
+        writePage(out, head.encode());
+    }
+
+    public static void writePage(OutputStream out, byte[] page) throws IOException {
+        out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.length).array());
+        out.write(page);
+    }
+
+    public ExportChecker checker() {
+        return checker;
+    }
+
+    /** How much of the file has passed so far. An interrupted export goes on from here. */
+    public long checkedBytes() {
+        return checkedBytes;
+    }
+
+    /** Checks one more page, or returns false if no whole page is left. */
+    public boolean checkPage(Consumer<Entry> own) throws IOException {
+        byte[] page = readPart(checker::damaged);
+        if (page == null) {
+            return false;
+        }
+        checker.accept(page, own);
+        checkedBytes += Integer.BYTES + page.length;
+        if (checker.unfinished().isEmpty() && in.read() >= 0) {
+            throw checker.damaged("trailing bytes");
+        }
+        return true;
+    }
+
+    private byte @Nullable [] readPart(Function<String, ProofException> damaged) throws IOException {
+        byte[] prefix = in.readNBytes(Integer.BYTES);
+        if (prefix.length < Integer.BYTES) {
+            return null;
+        }
+        int length = ByteBuffer.wrap(prefix).getInt();
+        if (length < 0 || length > MAX_PART_BYTES) {
+            throw damaged.apply("impossible length");
+        }
+        byte[] part = new byte[length];
+        return in.readNBytes(part, 0, length) == length ? part : null;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.hawser.proof;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.api.Event;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.function.Predicate;
+
+/**
+ * A receipt as people keep it. The fields that they can read are the very ones that are hashed, and no other field is
+ * allowed, so a receipt that verifies cannot show anything unproved.
+ */
+public final class ReceiptJson {
+    private static final String FORMAT = "hawser-receipt-1";
+    private static final ObjectMapper JSON = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
+
+    private ReceiptJson() {}
+
+    public static byte[] encode(Receipt receipt) {
+        Event event = receipt.event();
+        ObjectNode json = JSON.createObjectNode().put("format", FORMAT).put("tenant", receipt.tenant())
+                .put("stream", receipt.stream()).put("version", receipt.version()).put("time_ms", receipt.timeMillis())
+                .put("id", event.id()).put("type", event.type()).put("json", event.json());
+        if (Arrays.equals(event.text().getBytes(StandardCharsets.UTF_8), event.data())) {
+            json.put("data_text", event.text());
+        } else {
+            json.put("data_base64", Base64.getEncoder().encodeToString(event.data()));
+        }
+        WireWriter proof = new WireWriter();
+        receipt.proof().write(proof);
+        return json.put("proof", Base64.getEncoder().encodeToString(proof.toBytes())).toString()
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Throws {@link ProofException} unless the bytes have the form of a receipt. It does not verify them. */
+    public static Receipt decode(byte[] bytes) {
+        ObjectNode json = parse(bytes);
+        ProofException.require(FORMAT.equals(json.path("format").asText()), "it is not a receipt or an export");
+        json.remove("format");
+        JsonNode isJson = take(json, "json", JsonNode::isBoolean, "true or false");
+        byte[] data = json.has("data_base64")
+                ? base64(json, "data_base64")
+                : text(json, "data_text").getBytes(StandardCharsets.UTF_8);
+        try {
+            Receipt receipt = new Receipt(text(json, "tenant"), text(json, "stream"), number(json, "version"),
+                    number(json, "time_ms"), new Event(text(json, "id"), text(json, "type"), data, isJson.asBoolean()),
+                    WireReader.whole(base64(json, "proof"), Receipt.Proof::read));
+            if (!json.isEmpty()) {
+                throw new ProofException("the field \"" + json.fieldNames().next() + "\" is no part of a receipt");
+            }
+            return receipt;
+        } catch (MalformedException e) {
+            throw new ProofException("its proof is damaged: " + e.getMessage());
+        }
+    }
+
+    private static ObjectNode parse(byte[] bytes) {
+        try {
+            if (JSON.readTree(bytes) instanceof ObjectNode object) {
+                return object;
+            }
+        } catch (JsonProcessingException e) {
+            throw new ProofException("it is not a receipt or an export: "
+                    + (e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ")
+                    + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new ProofException("it is not a receipt or an export: " + e.getMessage());
+        }
+        throw new ProofException("it is not a receipt or an export");
+    }
+
+    private static JsonNode take(ObjectNode json, String field, Predicate<JsonNode> valid, String expected) {
+        JsonNode value = json.remove(field);
+        if (value == null || !valid.test(value)) {
+            throw new ProofException("the field \"" + field + "\" must be " + expected);
+        }
+        return value;
+    }
+
+    private static String text(ObjectNode json, String field) {
+        // Half a surrogate pair would be hashed as "?", and so pass for it.
+        return take(json, field,
+                value -> value.isTextual() && StandardCharsets.UTF_8.newEncoder().canEncode(value.asText()), "text")
+                .asText();
+    }
+
+    private static long number(ObjectNode json, String field) {
+        return take(json, field, value -> value.isIntegralNumber() && value.canConvertToLong() && value.asLong() >= 0
+                && value.asLong() <= WireReader.MAX_NUMBER, "a whole number").asLong();
+    }
+
+    private static byte[] base64(ObjectNode json, String field) {
+        try {
+            return Base64.getDecoder().decode(text(json, field));
+        } catch (IllegalArgumentException e) {
+            throw new ProofException("the field \"" + field + "\" must be base64");
+        }
+    }
+}
