@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * All that a client needs to reach one cluster.
@@ -68,7 +69,7 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
 
     /** A new context for {@link NodeConnection#open}. It is slow to make, so keep it. */
     public SslContext tls() {
-        return certificate.dialling(new Trust(cluster, Identity.Role.NODE, () -> roots));
+        return certificate.dialling(new Trust(cluster, Set.of(Identity.Role.NODE), () -> roots));
     }
 
     @Override

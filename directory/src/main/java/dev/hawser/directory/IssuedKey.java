@@ -11,6 +11,20 @@ import java.util.List;
  * @param certificates its TLS chain in DER, leaf first
  */
 public record IssuedKey(Enrolment enrolment, List<byte[]> certificates) {
+    public long rank() {
+        return enrolment.rank();
+    }
+
+    public byte[] encode() {
+        WireWriter out = new WireWriter();
+        write(out);
+        return out.toBytes();
+    }
+
+    public static IssuedKey decode(byte[] bytes) {
+        return WireReader.whole(bytes, IssuedKey::read);
+    }
+
     public void write(WireWriter out) {
         enrolment.write(out);
         out.list(certificates, (certificate, to) -> to.bytes(certificate));

@@ -1,6 +1,7 @@
 package dev.hawser.transport;
 
 import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -27,6 +28,11 @@ public final class Der {
         } catch (CertificateException e) {
             throw new MalformedException("not an X.509 certificate");
         }
+    }
+
+    public static List<X509Certificate> chain(List<byte[]> certificates) {
+        WireReader.require(!certificates.isEmpty(), "no certificate");
+        return certificates.stream().map(Der::certificate).toList();
     }
 
     public static PrivateKey privateKey(byte[] bytes) {

@@ -27,7 +27,6 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +35,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** Event loops and TLS sockets: epoll on Linux, and NIO for clients elsewhere. */
 public final class Sockets {
     /** Long enough for hundreds of cold JVMs that start together on one machine. */
-    static final int HANDSHAKE_MILLIS = 10_000;
+    public static final int HANDSHAKE_MILLIS = 10_000;
 
-    /** An open connection whose other end has proved its identity. */
-    public record Secured(Channel channel, Identity remote, List<X509Certificate> chain) {}
+    /** An open connection whose other end has proved its identity, with {@code chain}, as this end has its own. */
+    public record Secured(Channel channel, Identity local, Identity remote, List<X509Certificate> chain) {}
 
     private Sockets() {}
 
@@ -129,9 +129,11 @@ public final class Sockets {
                     failed.accept(RefusedException.unwrap(done.cause()));
                     return;
                 }
-                Certificate[] shown = handler.engine().getSession().getPeerCertificates();
-                List<X509Certificate> chain = Stream.of(shown).map(X509Certificate.class::cast).toList();
-                Secured secured = new Secured(channel, Identity.of(chain.get(0)), chain);
+                SSLSession session = handler.engine().getSession();
+                List<X509Certificate> chain = Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast)
+                        .toList();
+                Identity local = Identity.of((X509Certificate) session.getLocalCertificates()[0]);
+                Secured secured = new Secured(channel, local, Identity.of(chain.get(0)), chain);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 512 << 10));
                 channel.pipeline().remove(untilOpen);
                 opened.accept(secured);

@@ -6,12 +6,14 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Accepts the certificates of one role in one cluster. Dates are not checked, so neither a wrong clock nor expiry can
+ * Accepts the certificates of some roles in one cluster. Dates are not checked, so neither a wrong clock nor expiry can
  * stop traffic: keys end by being retired.
  */
 public final class Trust extends X509ExtendedTrustManager implements ResumableX509ExtendedTrustManager {
@@ -19,13 +21,13 @@ public final class Trust extends X509ExtendedTrustManager implements ResumableX5
     public static final int MAX_CHAIN = 16;
 
     private final String cluster;
-    private final Identity.Role role;
+    private final Set<Identity.Role> roles;
     private final Supplier<List<X509Certificate>> roots;
 
     /** {@code roots} is asked at every handshake, so authorities can come and go without a restart. */
-    public Trust(String cluster, Identity.Role role, Supplier<List<X509Certificate>> roots) {
+    public Trust(String cluster, Set<Identity.Role> roles, Supplier<List<X509Certificate>> roots) {
         this.cluster = cluster;
-        this.role = role;
+        this.roles = roles;
         this.roots = roots;
     }
 
@@ -36,9 +38,9 @@ public final class Trust extends X509ExtendedTrustManager implements ResumableX5
             throw new RefusedException(Refusal.WRONG_CLUSTER,
                     "the certificate is from cluster " + identity.cluster() + ", not " + cluster);
         }
-        if (identity.role() != role) {
+        if (!roles.contains(identity.role())) {
             throw new RefusedException(Refusal.WRONG_ROLE,
-                    "the certificate's role is " + identity.role() + ", not " + role);
+                    "the certificate is for a " + identity.role().name().toLowerCase(Locale.ROOT));
         }
         if (chain.size() > MAX_CHAIN || !reachesRoot(chain)) {
             throw new RefusedException(Refusal.UNTRUSTED, "no trusted authority signed the certificate");

@@ -2,6 +2,7 @@ package dev.hawser.client.files;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,11 +14,15 @@ public final class PrivateFiles {
     private PrivateFiles() {}
 
     public static void replace(Path path, String text) throws IOException {
+        replace(path, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static void replace(Path path, byte[] content) throws IOException {
         Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
         // A temporary file is created with mode 0600.
         Path temporary = Files.createTempFile(folder, ".writing-", "");
         try {
-            Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);

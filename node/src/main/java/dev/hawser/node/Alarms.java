@@ -1,0 +1,45 @@
+package dev.hawser.node;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** What an operator should know about one node. Each message goes to standard error at most once a minute. */
+public final class Alarms {
+    private static final int KEPT = 32;
+    private static final long REPEAT_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long ACTIVE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final int node;
+    private final LinkedHashMap<String, Long> loggedAt = new LinkedHashMap<>();
+
+    Alarms(int node) {
+        this.node = node;
+    }
+
+    public synchronized void raise(String message) {
+        Long last = loggedAt.get(message);
+        long now = System.nanoTime();
+        if (last == null || now - last > REPEAT_NANOS) {
+            loggedAt.putLast(message, now);
+            if (loggedAt.size() > KEPT) {
+                loggedAt.pollFirstEntry();
+            }
+            log("ALARM " + message);
+        }
+    }
+
+    /** The alarms of the last five minutes, oldest first. */
+    public synchronized List<String> recent() {
+        long now = System.nanoTime();
+        return loggedAt.entrySet().stream().filter(alarm -> now - alarm.getValue() < ACTIVE_NANOS)
+                .map(Map.Entry::getKey).toList();
+    }
+
+    /** Writes one line to the node's log. */
+    public void log(String message) {
+        System.err.println(Instant.now() + " node " + node + ": " + message.replaceAll("\\p{Cc}", "?"));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.hawser.node;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.node.links.PeerLinks;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.transport.RefusedException;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a node's keys and trust in step with the directory, and serves the operations that give it new keys. */
+final class KeyKeeper {
+    private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+
+    private final int node;
+    private final KeyRing keys;
+    private final KnownTrust trust;
+    private final Directory directory;
+    private final PeerLinks links;
+    private final Consumer<Signer> useSigner;
+    private final Executor files;
+    private final Alarms alarms;
+    private final AtomicBoolean saveQueued = new AtomicBoolean();
+    private @Nullable Topology seen;
+
+    KeyKeeper(int node, KeyRing keys, KnownTrust trust, Directory directory, PeerLinks links,
+            Consumer<Signer> useSigner, Executor files, Alarms alarms) {
+        this.node = node;
+        this.keys = keys;
+        this.trust = trust;
+        this.directory = directory;
+        this.links = links;
+        this.useSigner = useSigner;
+        this.files = files;
+        this.alarms = alarms;
+    }
+
+    void register(Operations operations) {
+        operations.registerForAdmins("next-keys", (_, _) -> new Reply.Result(keys.next().encode()));
+        operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
+    }
+
+    /** Retirements take effect here, at once; whatever needs the disk follows on another thread. */
+    @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.
+    synchronized void directoryChanged() {
+        Topology topology = directory.topology();
+        if (topology == seen) {
+            return;
+        }
+        seen = topology;
+        boolean learned = trust.learn(KnownTrust.Facts.of(topology));
+        if (learned) {
+            links.keysChanged();
+        }
+        if ((learned || newlyIssued() != null) && saveQueued.compareAndSet(false, true)) {
+            files.execute(this::save);
+        }
+    }
+
+    /** Repeats the warnings that still apply, and retries what a full disk made fail. */
+    void review() {
+        NodeKeys current = keys.current();
+        if (Instant.now().plus(EXPIRY_WARNING).isAfter(current.expiry())) {
+            alarms.raise("HTTPS clients refuse this node's certificate from " + current.expiry()
+                    + "; renew it with `hawser keys rotate --node " + node + "`");
+        }
+        if (!trust.persisted() || newlyIssued() != null) {
+            files.execute(this::save);
+        }
+    }
+
+    private @Nullable IssuedKey newlyIssued() {
+        IssuedKey issued = directory.issuedKey(node);
+        return issued != null && issued.rank() > keys.current().rank() ? issued : null;
+    }
+
+    private void save() {
+        saveQueued.set(false);
+        try {
+            trust.persist();
+            IssuedKey issued = newlyIssued();
+            if (issued != null) {
+                adopt(issued);
+            }
+        } catch (IOException | RefusedException | MalformedException e) {
+            alarms.raise("cannot update the keys folder: " + e.getMessage());
+        }
+    }
+
+    private Reply install(IssuedKey issued) throws IOException {
+        VerifyingKey authority = directory.authority(KeyRank.authority(issued.rank()));
+        // An authority that this node slept through is vouched for by the certificate's chain instead.
+        if (authority != null
+                && !authority.signed(issued.enrolment().digest(directory.cluster()), issued.enrolment().signature())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the enrolment is not signed by this cluster's authority");
+        }
+        try {
+            adopt(issued);
+            return new Reply.Result(new WireWriter().number(keys.current().rank()).toBytes());
+        } catch (RefusedException e) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the keys are refused: " + e.getMessage());
+        }
+    }
+
+    private void adopt(IssuedKey issued) throws IOException, RefusedException {
+        if (keys.adopt(issued)) {
+            alarms.log("now using key " + KeyRank.epoch(issued.rank()) + " of authority "
+                    + KeyRank.authority(issued.rank()));
+            links.keysChanged();
+            // Sealing with the new key retires the old one, which closes every link that still shows it.
+            links.afterRekeying(() -> useSigner.accept(keys.current().signer()));
+        }
+    }
+}

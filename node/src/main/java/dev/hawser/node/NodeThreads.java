@@ -1,0 +1,84 @@
+package dev.hawser.node;
+
+import dev.hawser.transport.Sockets;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
+public final class NodeThreads implements AutoCloseable {
+    private static final int IDLE_SECONDS = 10;
+
+    private final EventLoopGroup network;
+    private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
+    private final EventLoopGroup engines;
+    private final ExecutorService reads;
+    private final ExecutorService bulk;
+    private final ExecutorService keys = pool("hawser-keys", 1);
+
+    /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
+    private NodeThreads(int networkThreads, int engineThreads, int cores) {
+        network = Sockets.loops("hawser-net", networkThreads);
+        engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
+        reads = pool("hawser-read", Math.clamp(cores, 2, 8));
+        bulk = pool("hawser-bulk", Math.clamp(cores / 4, 1, 4));
+    }
+
+    /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
+    public static NodeThreads forOneNode(int networkThreads) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new NodeThreads(networkThreads > 0 ? networkThreads : Math.clamp(cores / 2, 1, 4), cores > 1 ? 1 : 0,
+                cores);
+    }
+
+    /** For several nodes in one process. They share threads, and nothing that they have verified. */
+    public static NodeThreads shared(int nodes) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores);
+    }
+
+    /** For sockets. Nothing that runs here may block. */
+    public EventLoopGroup network() {
+        return network;
+    }
+
+    EventLoop pulses() {
+        return pulses.next();
+    }
+
+    EventLoop engine() {
+        return engines.next();
+    }
+
+    /** For work that waits for the disk. Bulk work has threads of its own, so that it delays nothing else. */
+    public Executor offload(boolean isBulk) {
+        return isBulk ? bulk : reads;
+    }
+
+    /** For the files of a bundle. */
+    Executor keys() {
+        return keys;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(reads, bulk, keys).forEach(ExecutorService::close);
+        Stream.of(engines, network, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS)).toList()
+                .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
+    }
+
+    private static ExecutorService pool(String name, int threads) {
+        // The queue is bounded by its callers: every task belongs to an admitted request or a windowed copy.
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(threads, threads, IDLE_SECONDS, TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(), new DefaultThreadFactory(name, true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,135 @@
+package dev.hawser.node.keys;
+
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.client.files.SettingsFile;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.node.pki.PublicKeys;
+import dev.hawser.node.pki.SecretKeys;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.Refusal;
+import dev.hawser.transport.RefusedException;
+import dev.hawser.transport.TlsKey;
+import dev.hawser.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's private keys, in its bundle: the ones in use, and the next ones if it has been asked for them. */
+public final class KeyRing {
+    private static final String CURRENT = "current.key";
+    private static final String NEXT = "next.key";
+
+    private final Path folder;
+    private final Hash cluster;
+    private final int node;
+    private final KnownTrust trust;
+    private SecretKeys secrets;
+    private volatile NodeKeys current;
+
+    public KeyRing(Path folder, Hash cluster, int node, KnownTrust trust) throws IOException {
+        this.folder = folder;
+        this.cluster = cluster;
+        this.node = node;
+        this.trust = trust;
+        SettingsFile file = read(CURRENT);
+        secrets = secrets(file);
+        IssuedKey issued = file.required("issued", value -> IssuedKey.decode(SettingsFile.decode(value)));
+        Identity identity;
+        try {
+            identity = Identity.of(Der.chain(issued.certificates()).getFirst());
+        } catch (RefusedException | MalformedException e) {
+            throw new IOException(folder.resolve(CURRENT) + " is damaged: " + e.getMessage(), e);
+        }
+        if (identity.node() != node || !identity.cluster().equals(cluster.toString())) {
+            throw new IOException(folder.resolve(CURRENT) + " is the key of node " + identity.node() + " in cluster "
+                    + identity.cluster() + ", but the configuration is for node " + node + " in cluster " + cluster);
+        }
+        if (!secrets.match(issued)) {
+            throw new IOException(folder.resolve(CURRENT) + " is damaged: its keys are not the ones certified");
+        }
+        current = prepare(secrets, issued);
+    }
+
+    /** Writes the keys in use, replacing any earlier ones. */
+    public static void save(Path folder, SecretKeys secrets, IssuedKey issued) throws IOException {
+        PrivateFiles.replace(folder.resolve(CURRENT),
+                text(secrets) + "issued = " + SettingsFile.encode(issued.encode()) + "\n");
+    }
+
+    public NodeKeys current() {
+        return current;
+    }
+
+    /** The keys that this node will use next. They are on disk before this returns, and stay the same until issued. */
+    public synchronized PublicKeys next() throws IOException {
+        SecretKeys next = storedNext();
+        if (next == null) {
+            next = SecretKeys.generate();
+            PrivateFiles.replace(folder.resolve(NEXT), text(next));
+        }
+        return next.publicKeys();
+    }
+
+    /**
+     * Starts using issued keys, and forgets the ones before them. Returns false if it already uses these or later ones.
+     *
+     * @throws RefusedException if they are not this node's, or no authority that it trusts issued them
+     */
+    public synchronized boolean adopt(IssuedKey issued) throws IOException, RefusedException {
+        Identity identity = trust.peers().check(Der.chain(issued.certificates()));
+        if (identity.node() != node || issued.enrolment().node() != node || identity.rank() != issued.rank()) {
+            throw new RefusedException(Refusal.WRONG_NODE, "the keys were not issued to node " + node);
+        }
+        if (issued.rank() <= current.rank()) {
+            return false;
+        }
+        // Two rotations that overlap issue the same keys under two ranks.
+        boolean reissued = secrets.match(issued);
+        SecretKeys adopted = reissued ? secrets : storedNext();
+        if (adopted == null || !adopted.match(issued)) {
+            throw new RefusedException(Refusal.WRONG_NODE,
+                    "node " + node + " does not hold the private halves of the keys issued to it; rotate them again");
+        }
+        NodeKeys prepared = prepare(adopted, issued);
+        save(folder, adopted, issued);
+        secrets = adopted;
+        current = prepared;
+        if (!reissued) {
+            PrivateFiles.delete(folder.resolve(NEXT));
+        }
+        return true;
+    }
+
+    private @Nullable SecretKeys storedNext() throws IOException {
+        if (!Files.exists(folder.resolve(NEXT))) {
+            return null;
+        }
+        SecretKeys next = secrets(read(NEXT));
+        // A crash in the middle of adopting leaves the keys in use in both files.
+        return next.signing().publicKey().equals(secrets.signing().publicKey()) ? null : next;
+    }
+
+    private NodeKeys prepare(SecretKeys keys, IssuedKey issued) {
+        TlsKey tls = new TlsKey(keys.tls().getPrivate(), Der.chain(issued.certificates()));
+        return new NodeKeys(new Signer(cluster, issued.enrolment(), keys.signing()), tls, tls.dialling(trust.peers()),
+                tls.accepting(trust.peers()), tls.accepting(trust.clients()));
+    }
+
+    private SettingsFile read(String name) throws IOException {
+        return new SettingsFile(folder.resolve(name), "key file", List.of("secret", "issued"));
+    }
+
+    private static SecretKeys secrets(SettingsFile file) throws IOException {
+        return file.required("secret", value -> SecretKeys.decode(SettingsFile.decode(value)));
+    }
+
+    private static String text(SecretKeys secrets) {
+        return "# A Hawser node's private keys. They never leave this node.\nsecret = "
+                + SettingsFile.encode(secrets.encode()) + "\n";
+    }
+}

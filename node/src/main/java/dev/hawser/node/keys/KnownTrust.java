@@ -1,0 +1,131 @@
+package dev.hawser.node.keys;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.client.files.SettingsFile;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.Trust;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Which authorities and keys a node accepts. It only ever moves forward, and is kept in the bundle, so that an emptied
+ * or restored data folder does not bring retired keys back. Thread-safe.
+ */
+public final class KnownTrust {
+    private static final String FILE = "trust";
+
+    /** {@code authorities} is indexed by epoch; {@code floors} leaves out the nodes that have retired no key. */
+    public record Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors) {
+        public static Facts of(Topology topology) {
+            return new Facts(topology.authorities().stream().map(each -> Der.certificate(each.certificate())).toList(),
+                    topology.authorityFloor(),
+                    topology.nodes().stream().filter(node -> node.keyFloor() > KeyRank.of(0, 1))
+                            .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)));
+        }
+
+        Facts merge(Facts other) {
+            Map<Integer, Long> merged = new TreeMap<>(floors);
+            other.floors.forEach((node, floor) -> merged.merge(node, floor, Math::max));
+            return new Facts(other.authorities.size() > authorities.size() ? other.authorities : authorities,
+                    Math.max(authorityFloor, other.authorityFloor), merged);
+        }
+    }
+
+    private final Path folder;
+    private final Trust peers;
+    private final Trust clients;
+    private final Object saving = new Object();
+    private volatile Facts facts;
+    private volatile Facts saved;
+
+    public KnownTrust(Path folder, Hash cluster) throws IOException {
+        this.folder = folder;
+        SettingsFile file = new SettingsFile(folder.resolve(FILE), "trust file",
+                List.of("authority", "authority-floor", "key-floor"));
+        List<X509Certificate> authorities = file.atLeastOne("authority", SettingsFile::certificate);
+        Map<Integer, Long> floors = new TreeMap<>();
+        file.all("key-floor", KnownTrust::floor).forEach(floor -> floors.put(floor.getKey(), floor.getValue()));
+        facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors);
+        saved = facts;
+        peers = new Trust(cluster.toString(), Set.of(Identity.Role.NODE), this::inForce);
+        // No certificate grants anything on the client port, so profiles outlive the authority that issued them.
+        // Nodes connect there too, to pass requests on.
+        clients = new Trust(cluster.toString(), Set.of(Identity.Role.values()), () -> facts.authorities());
+    }
+
+    public static void save(Path folder, Facts facts) throws IOException {
+        StringBuilder text = new StringBuilder("# What this node has learned from the directory. The node edits it.\n");
+        facts.authorities().forEach(ca -> text.append("authority = ").append(SettingsFile.encode(ca)).append('\n'));
+        text.append("authority-floor = ").append(facts.authorityFloor()).append('\n');
+        facts.floors().forEach((node, floor) -> text.append("key-floor = " + node + " " + floor + "\n"));
+        PrivateFiles.replace(folder.resolve(FILE), text.toString());
+    }
+
+    public Trust peers() {
+        return peers;
+    }
+
+    public Trust clients() {
+        return clients;
+    }
+
+    public Facts facts() {
+        return facts;
+    }
+
+    /** The lowest key rank that a node may still use. */
+    public long keyFloor(int node) {
+        Facts known = facts;
+        return Math.max(known.floors().getOrDefault(node, 0L), KeyRank.of(known.authorityFloor(), 0));
+    }
+
+    /** Takes effect at once, and returns whether anything was new. Follow it with {@link #persist}. */
+    public synchronized boolean learn(Facts learned) {
+        Facts before = facts;
+        Facts merged = before.merge(learned);
+        if (merged.equals(before)) {
+            return false;
+        }
+        facts = merged;
+        return true;
+    }
+
+    public boolean persisted() {
+        return facts.equals(saved);
+    }
+
+    /** Waits for the disk if there is anything to write. */
+    public void persist() throws IOException {
+        synchronized (saving) {
+            Facts known = facts;
+            if (!known.equals(saved)) {
+                save(folder, known);
+                saved = known;
+            }
+        }
+    }
+
+    private List<X509Certificate> inForce() {
+        Facts known = facts;
+        return known.authorities().stream().skip(known.authorityFloor()).toList().reversed();
+    }
+
+    private static Map.Entry<Integer, Long> floor(String value) {
+        if (!value.matches("[0-9]+ [0-9]+")) {
+            throw new IllegalArgumentException("expected a node and a key rank");
+        }
+        int space = value.indexOf(' ');
+        return Map.entry(Integer.parseInt(value.substring(0, space)), Long.parseLong(value.substring(space + 1)));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.hawser.node.links;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/**
+ * The first frame each way on a peer connection. The dialler speaks first, and waits for the answer.
+ *
+ * @param boot tells a restarted process, or a second one, from the one already linked
+ * @param serial chosen by the dialler above all that it has seen; of two connections, the higher stays
+ * @param refusal the code of the answering node's {@link Refusal}, or empty
+ */
+public record Hello(Lane lane, long boot, long serial, String refusal) {
+    private static final int VERSION = 1;
+
+    public void write(WireWriter out) {
+        out.u8(VERSION).u8(lane.ordinal()).i64(boot).number(serial).string(refusal);
+    }
+
+    static Hello read(WireReader in) {
+        WireReader.require(in.u8() == VERSION, "unknown link version");
+        Hello hello = new Hello(in.choice(Lane.ALL), in.i64(), in.number(), in.string());
+        WireReader.require(hello.refusal.matches("[a-z_]{0,32}"), "bad refusal");
+        return hello;
+    }
+}

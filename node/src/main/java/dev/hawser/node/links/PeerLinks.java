@@ -1,0 +1,377 @@
+package dev.hawser.node.links;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.Refusal;
+import dev.hawser.transport.RefusedException;
+import dev.hawser.transport.Sockets;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one connection for each peer and {@link Lane}. Either side may dial, and the newest connection replaces the one
+ * before it, which is also how a new key comes into use without a gap. Every decision is made on the pulse thread.
+ */
+public final class PeerLinks implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 8192;
+    /** One key cannot fill the port. Two are in use; the rest are being replaced. */
+    private static final int MAX_CONNECTIONS_EACH = 16;
+    /** How long a replaced connection is still read, for the frames on their way. */
+    private static final int LINGER_MILLIS = 2000;
+
+    private final LinkSettings settings;
+    private final LinkHost host;
+    private final KeyRing keys;
+    private final KnownTrust trust;
+    private final EventLoop loop;
+    private final Dialler dialler;
+    private final Pulses pulses;
+    private final Acceptor acceptor;
+    private final Map<Integer, PeerState> states = new ConcurrentHashMap<>();
+    private final Set<Link> all = new HashSet<>();
+    private final Queue<Link> paused = new ConcurrentLinkedQueue<>();
+    private @Nullable Future<?> ticker;
+    private int authorityFloor;
+    private boolean closed;
+
+    /** Binds the peer port. Connections are turned away until {@link #start}. */
+    public PeerLinks(LinkSettings settings, LinkHost host, KeyRing keys, KnownTrust trust, EventLoopGroup network,
+            EventLoop pulseLoop) throws IOException {
+        this.settings = settings;
+        this.host = host;
+        this.keys = keys;
+        this.trust = trust;
+        this.loop = pulseLoop;
+        dialler = new Dialler(this, settings, host, keys, network, this::control);
+        pulses = new Pulses(settings, host, this::sever);
+        acceptor = new Acceptor(network, "peers", settings.listen(), () -> keys.current().acceptPeer(), MAX_CONNECTIONS,
+                secured -> open(secured, false), host::refused);
+    }
+
+    public void start() {
+        control(() -> ticker = loop.scheduleWithFixedDelay(this::tick, 0, settings.pulseMillis(),
+                TimeUnit.MILLISECONDS));
+    }
+
+    /** Names the peers to keep links to. */
+    public void connect(Map<Integer, String> peers) {
+        Map<Integer, String> copy = Map.copyOf(peers);
+        control(() -> dialler.want(copy));
+    }
+
+    /** Sends a frame on the data lane, or drops it if there is none. It is encoded on the connection's thread. */
+    public void send(int node, Consumer<WireWriter> frame) {
+        Link link = data(node);
+        if (link != null) {
+            link.send(frame);
+        }
+    }
+
+    public boolean hasRoom(int node) {
+        Link link = data(node);
+        return link != null && link.hasRoom();
+    }
+
+    /** The peers with an open data lane, and the rank of the key that each showed. */
+    public Map<Integer, Long> linked() {
+        return states.values().stream().map(state -> state.data).filter(Objects::nonNull)
+                .collect(Collectors.toMap(link -> link.peer.node(), link -> link.peer.keyRank()));
+    }
+
+    /** Reads paused data lanes again if the backlog has cleared. Cheap when none is paused. */
+    public void resume() {
+        if (!paused.isEmpty() && !host.backlogged()) {
+            for (Link link = paused.poll(); link != null; link = paused.poll()) {
+                link.resume();
+            }
+        }
+    }
+
+    /** Closes the links whose keys are no longer in force, and replaces those that show this node's previous key. */
+    public void keysChanged() {
+        control(() -> {
+            boolean authorityRetired = authorityFloor != trust.facts().authorityFloor();
+            authorityFloor = trust.facts().authorityFloor();
+            for (Link link : all) {
+                if (retired(link) || (authorityRetired && !trusted(link))) {
+                    if (link.equals(data(link.peer.node()))) {
+                        host.refused(Refusal.RETIRED_KEY);
+                    }
+                    link.admitted = false;
+                    link.close();
+                }
+            }
+            states.values().forEach(this::maintain);
+        });
+    }
+
+    /**
+     * Runs {@code action} once the links show this node's newest key, or have had long enough. Only then is it safe to
+     * have the old key retired.
+     */
+    public void afterRekeying(Runnable action) {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Sockets.HANDSHAKE_MILLIS);
+        control(() -> awaitRekeying(action, deadline));
+    }
+
+    private void awaitRekeying(Runnable action, long deadline) {
+        long rank = keys.current().rank();
+        boolean waiting = states.values().stream().filter(state -> state.address != null)
+                .flatMap(state -> Lane.ALL.stream().map(state::link))
+                .anyMatch(link -> link != null && link.ownRank < rank);
+        if (waiting && !closed && System.nanoTime() - deadline < 0) {
+            loop.schedule(() -> awaitRekeying(action, deadline), settings.pulseMillis(), TimeUnit.MILLISECONDS);
+        } else {
+            action.run();
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.submit(() -> {
+            closed = true;
+            if (ticker != null) {
+                ticker.cancel(false);
+            }
+            for (Link link : all) {
+                link.admitted = false;
+                link.close();
+            }
+        }).awaitUninterruptibly();
+        acceptor.close();
+    }
+
+    private @Nullable Link data(int node) {
+        PeerState state = states.get(node);
+        return state == null ? null : state.data;
+    }
+
+    PeerState state(int node) {
+        return states.computeIfAbsent(node, PeerState::new);
+    }
+
+    Collection<PeerState> states() {
+        return states.values();
+    }
+
+    private void control(Runnable task) {
+        if (!loop.isShuttingDown()) {
+            loop.execute(task);
+        }
+    }
+
+    private boolean running() {
+        return ticker != null && !closed;
+    }
+
+    private void tick() {
+        try {
+            dialler.tickSeeds();
+            for (PeerState state : states.values()) {
+                pulses.tick(state);
+                maintain(state);
+            }
+        } catch (RuntimeException e) {
+            // Thrown on, it would silently cancel the ticker.
+            host.alarm("sending pulses failed: " + e);
+        }
+    }
+
+    private void maintain(PeerState state) {
+        if (running() && trust.keyFloor(state.node) != KeyRank.NONE_VALID) {
+            dialler.maintain(state);
+        }
+    }
+
+    /** Takes over a connection that has just been authenticated. Runs on that connection's thread. */
+    Link open(Sockets.Secured secured, boolean dialled) {
+        Link link = new Link(this, host, secured, dialled, settings.roomBytes());
+        control(() -> {
+            all.add(link);
+            link.whenClosed(() -> control(() -> forget(link)));
+            if (!running()) {
+                link.close();
+            } else if (all.stream().filter(other -> other.peer.equals(link.peer)).count() > MAX_CONNECTIONS_EACH) {
+                host.refused(Refusal.TOO_MANY_CONNECTIONS);
+                link.close();
+            }
+        });
+        return link.start();
+    }
+
+    /** Sends the dialler's hello. */
+    void greet(PeerState state, Link link, Lane lane) {
+        if (retired(link)) {
+            host.refused(Refusal.RETIRED_KEY);
+            link.close();
+        }
+        if (retired(link) || !link.isOpen()) {
+            state.dialEnded(false, System.nanoTime());
+            return;
+        }
+        state.attempt = link;
+        link.admitted = true;
+        link.send(
+                new Hello(lane, settings.boot(), Math.min(state.highestSerial + 1, WireReader.MAX_NUMBER), "")::write);
+    }
+
+    void greeted(Link link, Hello hello) {
+        control(() -> {
+            if (!hello.refusal().isEmpty()) {
+                host.alarm(advice(link.peer.node(), hello.refusal()));
+                link.close();
+            } else if (link.isOpen() && running() && !refuse(link, hello)) {
+                if (hello.lane() == Lane.PULSE) {
+                    link.moveTo(loop, () -> install(link, hello));
+                } else {
+                    install(link, hello);
+                }
+            }
+        });
+    }
+
+    private static String advice(int refuser, String refusal) {
+        return "node " + refuser + " refuses this node: " + refusal + (refusal.equals(Refusal.RETIRED_KEY.code())
+                ? "; it has been removed, or needs new keys from `hawser keys rotate --node`"
+                : refusal.equals(Refusal.TWIN.code()) ? "; another process runs with this node's keys" : "");
+    }
+
+    private boolean refuse(Link link, Hello hello) {
+        int node = link.peer.node();
+        Refusal refusal = null;
+        if (retired(link)) {
+            refusal = Refusal.RETIRED_KEY;
+        } else if (node == settings.node()) {
+            refusal = Refusal.WRONG_NODE;
+        } else if (state(node).isTwin(hello.boot())) {
+            refusal = Refusal.TWIN;
+            host.alarm("two live processes claim to be node " + node + "; stop one of them");
+        }
+        if (refusal != null) {
+            host.refused(refusal);
+            link.admitted = false;
+            if (!link.dialled) {
+                link.send(new Hello(hello.lane(), settings.boot(), 0, refusal.code())::write);
+            }
+            link.loop().execute(link::close);
+        }
+        return refusal != null;
+    }
+
+    private void install(Link link, Hello hello) {
+        if (!link.isOpen() || closed || retired(link)) {
+            link.close();
+            return;
+        }
+        PeerState state = state(link.peer.node());
+        if (!state.isBoot(hello.boot())) {
+            sever(state);
+            state.rebooted(hello.boot());
+        }
+        link.serial = hello.serial();
+        link.admitted = true;
+        state.highestSerial = Math.max(state.highestSerial, link.serial);
+        if (!link.dialled) {
+            link.send(new Hello(hello.lane(), settings.boot(), link.serial, "")::write);
+        } else if (link.equals(state.attempt)) {
+            state.dialEnded(true, System.nanoTime());
+        }
+        Link rival = state.link(hello.lane());
+        Link loser = link;
+        if (rival == null || outranks(link, rival)) {
+            loser = rival;
+            state.set(hello.lane(), link);
+            if (hello.lane() == Lane.DATA) {
+                host.linked(state.node);
+            }
+            pulses.send(state);
+        }
+        if (loser != null) {
+            loop.schedule(loser::close, LINGER_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        maintain(state);
+    }
+
+    /** Both ends reach the same answer, in whichever order they see the two connections. */
+    private boolean outranks(Link link, Link rival) {
+        return link.serial != rival.serial
+                ? link.serial > rival.serial
+                : link.dialled == (settings.node() < link.peer.node());
+    }
+
+    private void forget(Link link) {
+        all.remove(link);
+        PeerState state = states.get(link.peer.node());
+        if (state == null || closed) {
+            return;
+        }
+        if (link.equals(state.attempt)) {
+            state.dialEnded(false, System.nanoTime());
+        }
+        for (Lane lane : Lane.ALL) {
+            if (link.equals(state.link(lane))) {
+                state.set(lane, null);
+                host.lost(state.node);
+            }
+        }
+        maintain(state);
+    }
+
+    /** Closes both lanes. */
+    private void sever(PeerState state) {
+        for (Lane lane : Lane.ALL) {
+            Link link = state.link(lane);
+            if (link != null) {
+                state.set(lane, null);
+                link.admitted = false;
+                link.close();
+                host.lost(state.node);
+            }
+        }
+    }
+
+    void pulsed(Link link, ByteBuffer frame) {
+        // A pulse can overtake the connection's move to this thread; another follows.
+        if (loop.inEventLoop()) {
+            pulses.heard(state(link.peer.node()), link, frame);
+        }
+    }
+
+    void paused(Link link) {
+        paused.add(link);
+        host.wake();
+    }
+
+    private boolean retired(Link link) {
+        return link.peer.keyRank() < trust.keyFloor(link.peer.node());
+    }
+
+    /** A retired authority could have put any rank in a certificate, so the floors alone are not enough. */
+    private boolean trusted(Link link) {
+        try {
+            trust.peers().check(link.chain);
+            return true;
+        } catch (RefusedException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.hawser.node.pki;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** Makes X.509 certificates. It is the only user of Bouncy Castle, which a running node therefore never loads. */
+final class Certificates {
+    /** RFC 5280's date for "no expiry": an authority ends by being retired. */
+    private static final Instant NEVER = Instant.parse("9999-12-31T23:59:59Z");
+    /** For HTTPS clients whose clocks are behind. */
+    private static final Duration BACKDATING = Duration.ofDays(2);
+
+    private interface Extensions {
+        void addTo(X509v3CertificateBuilder builder) throws IOException;
+    }
+
+    private Certificates() {}
+
+    static X509Certificate root(X500Principal name, KeyPair pair) {
+        return sign(name, pair, name, pair.getPublic(), NEVER, Certificates::mayIssue);
+    }
+
+    static X509Certificate cross(Authority issuer, X509Certificate successor) {
+        return sign(issuer, successor.getSubjectX500Principal(), successor.getPublicKey(), NEVER,
+                Certificates::mayIssue);
+    }
+
+    static X509Certificate leaf(Authority issuer, Identity identity, PublicKey key, Collection<String> hosts,
+            Instant expiry) {
+        boolean node = identity.role() == Identity.Role.NODE;
+        List<GeneralName> names = new ArrayList<>();
+        names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity.uri()));
+        for (String host : hosts) {
+            boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+            names.add(new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host));
+        }
+        if (hosts.contains("127.0.0.1") && !hosts.contains("localhost")) {
+            names.add(new GeneralName(GeneralName.dNSName, "localhost"));
+        }
+        KeyPurposeId[] purposes = node
+                ? new KeyPurposeId[]{KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
+                : new KeyPurposeId[]{KeyPurposeId.id_kp_clientAuth};
+        X500Principal subject = new X500Principal(node ? "CN=Hawser node " + identity.node() : "CN=Hawser client");
+        return sign(issuer, subject, key, expiry, builder -> builder
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false,
+                        new GeneralNames(names.toArray(GeneralName[]::new))));
+    }
+
+    private static void mayIssue(X509v3CertificateBuilder builder) throws IOException {
+        builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    }
+
+    private static X509Certificate sign(Authority issuer, X500Principal subject, PublicKey key, Instant expiry,
+            Extensions extensions) {
+        return sign(issuer.ca().getSubjectX500Principal(), new KeyPair(issuer.ca().getPublicKey(), issuer.caKey()),
+                subject, key, expiry, extensions);
+    }
+
+    private static X509Certificate sign(X500Principal issuer, KeyPair issuerKeys, X500Principal subject, PublicKey key,
+            Instant expiry, Extensions extensions) {
+        try {
+            JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
+            X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(issuer,
+                    new BigInteger(127, SecretKeys.RANDOM).setBit(0), Date.from(Instant.now().minus(BACKDATING)),
+                    Date.from(expiry), subject, key)
+                    .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key))
+                    .addExtension(Extension.authorityKeyIdentifier, false,
+                            ids.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
+            extensions.addTo(builder);
+            return Der.certificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA")
+                    .setProvider(AmazonCorrettoCryptoProvider.INSTANCE).build(issuerKeys.getPrivate())).getEncoded());
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make a certificate for " + subject, e);
+        }
+    }
+}
