@@ -1,0 +1,87 @@
+package dev.hawser.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HandshakeBudgetTest {
+    private final HandshakeBudget budget = new HandshakeBudget();
+    private final List<Caller> evicted = new ArrayList<>();
+
+    @Test
+    void failedHandshakesUseUpTheRateAndTimeRestoresIt() {
+        for (int i = 0; i < HandshakeBudget.BURST; i++) {
+            assertTrue(fail(1, 0));
+        }
+        assertFalse(fail(2, 0));
+        assertEquals(50, IntStream.range(0, 1000).filter(i -> fail(2, TimeUnit.SECONDS.toNanos(1))).count());
+    }
+
+    @Test
+    void successfulHandshakesAreFree() {
+        for (int i = 0; i < 10 * HandshakeBudget.BURST; i++) {
+            assertTrue(succeed(i % 200));
+        }
+    }
+
+    @Test
+    void aFloodFromOtherHostsLeavesAKnownHostItsOwnRate() {
+        assertTrue(succeed(1));
+        IntStream.range(0, 1000).forEach(i -> fail(2 + i % 200, 0));
+        assertFalse(succeed(2));
+        assertTrue(succeed(1));
+    }
+
+    @Test
+    void silentConnectionsEvictOnlyEachOtherOldestFirst() {
+        Caller shaking = arrive(1);
+        assertTrue(budget.begin(shaking, 0));
+        List<Caller> silent = IntStream.range(0, HandshakeBudget.MAX_WAITING + 3).mapToObj(i -> arrive(1)).toList();
+        assertEquals(silent.subList(0, 3), evicted);
+    }
+
+    private boolean fail(int host, long now) {
+        Caller caller = arrive(host);
+        boolean begun = budget.begin(caller, now);
+        budget.left(caller);
+        return begun;
+    }
+
+    private boolean succeed(int host) {
+        Caller caller = arrive(host);
+        return budget.begin(caller, 0) && budget.succeeded(caller) == 0;
+    }
+
+    private Caller arrive(int host) {
+        Caller caller = new Caller(host);
+        budget.arrived(caller);
+        return caller;
+    }
+
+    /** Only a value: no socket is opened. */
+    private final class Caller implements HandshakeBudget.Waiter {
+        private final int host;
+
+        Caller(int host) {
+            this.host = host;
+        }
+
+        @Override
+        public InetAddress source() {
+            return Addresses.resolve("127.0.0." + host + ":1").getAddress();
+        }
+
+        @Override
+        public void refuse(Refusal refusal) {
+            assertEquals(Refusal.TOO_MANY_CONNECTIONS, refusal);
+            evicted.add(this);
+        }
+    }
+}
