@@ -130,6 +130,13 @@ final class Checkpoints {
                 List.of());
     }
 
+    void abandon() {
+        deferred.clear();
+        while (!gatherings.isEmpty()) {
+            gatherings.removeFirst().then.accept(null);
+        }
+    }
+
     void tick() {
         Host host = replica.host;
         while (!gatherings.isEmpty() && host.now() - gatherings.getFirst().startedAt > host.timing().patience()) {

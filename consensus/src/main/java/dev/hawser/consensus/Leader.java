@@ -49,7 +49,7 @@ final class Leader implements Role {
         electedAt = host.now();
         quorateAt = electedAt;
         handOverAt = electedAt;
-        reportedAt = electedAt - host.timing().failure();
+        reportedAt = electedAt - host.timing().patience();
     }
 
     void announce() {
@@ -287,7 +287,7 @@ final class Leader implements Role {
 
     private void reportSettled() {
         if (chain.committedRoster().generation() > host.membership().settledGeneration(replica.shard)
-                && host.now() - reportedAt >= host.timing().failure()) {
+                && host.now() - reportedAt >= host.timing().patience() / 2) {
             reportedAt = host.now();
             replica.checkpoint(chain.committed(), checkpoint -> {
                 if (checkpoint != null) {

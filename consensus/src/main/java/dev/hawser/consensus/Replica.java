@@ -47,6 +47,7 @@ public final class Replica {
     private @Nullable Peer distrusted;
     private boolean flushAsked;
     private boolean ackOwed;
+    private boolean closed;
 
     /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
     public Replica(int shard, Host host, Observer observer, SavedReplica saved, long nonce) {
@@ -223,6 +224,9 @@ public final class Replica {
     }
 
     private void synced() {
+        if (closed) {
+            return;
+        }
         ackSoon();
         countOwnAck();
         checkpoints.answerDeferred();
@@ -303,6 +307,9 @@ public final class Replica {
 
     /** Says all that has gathered since the last flush. */
     public void flush() {
+        if (closed) {
+            return;
+        }
         flushAsked = false;
         if (role instanceof Leader leader) {
             leader.flush();
@@ -337,6 +344,13 @@ public final class Replica {
         reads.tick();
         checkpoints.tick();
         return role.tick();
+    }
+
+    /** Ends this replica. Syncs, seals and reads that are still under way for it then change nothing. */
+    public void close() {
+        closed = true;
+        role = new Follower(this, null);
+        checkpoints.abandon();
     }
 
     /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */
@@ -388,6 +402,15 @@ public final class Replica {
         Roster roster = chain.committedRoster();
         return voice.standing() == Standing.SURE
                 && (!roster.joint() || roster.incoming().contains(host.self()) || leads());
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    /** Whether enough members can be reached for the shard to have a leader on this side of any partition. */
+    public boolean reachesMajority() {
+        return quorum.isMajority(host.peers()::reachable);
     }
 
     public long term() {

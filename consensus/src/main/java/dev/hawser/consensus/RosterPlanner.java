@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
@@ -43,9 +44,14 @@ final class RosterPlanner {
         Roster seated = roster(current.generation(), current.voters(), current.target(), current.incoming(),
                 current.joint());
         boolean learning = !current.joint() && current.target() > current.generation();
-        return mayStep && learning && seated.equals(current) && incomingAreFit()
+        return mayStep && learning && seated.equals(current) && incomingAreFit() && isOnRecord()
                 ? roster(current.generation(), current.voters(), current.target(), current.incoming(), true)
                 : seated;
+    }
+
+    /** Auditors trace the directory's members through its deltas, so the old ones must sign for the new first. */
+    private boolean isOnRecord() {
+        return replica.shard != Shards.DIRECTORY || membership.version() >= replica.chain.reign().index();
     }
 
     /** Every new node must be fit, and so must a majority of the set that it joins. */

@@ -18,7 +18,8 @@ public final class Rejections {
     }
 
     public Map<Source, Long> snapshot() {
-        Map<Source, Long> snapshot = new TreeMap<>(Comparator.comparingInt(Source::sender).thenComparing(Source::reason));
+        Map<Source, Long> snapshot = new TreeMap<>(
+                Comparator.comparingInt(Source::sender).thenComparing(Source::reason));
         counts.forEach((source, count) -> snapshot.put(source, count.sum()));
         return snapshot;
     }

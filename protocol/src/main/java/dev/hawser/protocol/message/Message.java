@@ -77,7 +77,7 @@ public sealed interface Message {
     /** Answers a {@link Fetch}. */
     record Copy(int shard, Run run) implements ForShard {}
 
-    /** Asks for directory deltas after a version. */
+    /** Asks for directory deltas after a version, and so also announces that the sender has reached it. */
     record Pull(long after) implements Message {}
 
     /** Directory deltas in order. Each is checked as it is applied, against the directory before it. */
@@ -86,6 +86,6 @@ public sealed interface Message {
     /** The sender has been vouched for. */
     record Vouched(Vouch vouch) implements Message {}
 
-    /** A report for the directory's leader, such as a finished move. It carries its own evidence. */
-    record Report(byte[] record) implements Message {}
+    /** Passed from node to node towards the directory's leader: a finished move, say. It carries its own evidence. */
+    record Report(int hopsLeft, byte[] record) implements Message {}
 }

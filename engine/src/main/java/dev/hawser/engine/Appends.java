@@ -1,0 +1,188 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's appends: exactly once by event id, optionally at an expected version. "Duplicate" and "conflict" are
+ * answers about the log, so they come only from committed entries, and a version conflict only after a fresh proof.
+ */
+final class Appends {
+    /** Bounds what a catch-up message must be able to hold. */
+    private static final long WINDOW_BYTES = 6 << 20;
+
+    private final HostedShard shard;
+    private final ShardSet set;
+    private final Loop loop;
+    /** In log order, all of {@code term}. */
+    private final ArrayDeque<PendingAppend> proposed = new ArrayDeque<>(2);
+    /** Waiting for a leader to be known or ready. */
+    private final List<Waits.Wait> parked = new ArrayList<>(0);
+    private final Quotas quotas = new Quotas();
+    private long proposedBytes;
+    private long term;
+
+    Appends(HostedShard shard, ShardSet set) {
+        this.shard = shard;
+        this.set = set;
+        loop = set.loop;
+    }
+
+    void submit(PendingAppend append) {
+        if (!append.isStillAllowed()) {
+            return;
+        }
+        if (shard.isDropped() || !shard.replica.takesProposals()) {
+            redirect(append);
+        } else if (!isRepeat(append)) {
+            PendingAppend newest = set.proposals.newest(append.draft.streamKey());
+            long version = newest != null ? newest.lastVersion : committedVersion(append);
+            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedVersion == version) {
+                propose(append, version + 1);
+            } else {
+                conflict(append, newest);
+            }
+        }
+    }
+
+    private long committedVersion(PendingAppend append) {
+        return loop.store.head(shard.id, append.draft.streamKey()).version();
+    }
+
+    private void redirect(PendingAppend append) {
+        Replica replica = shard.replica;
+        if (!shard.isDropped() && replica.isLed() && !replica.leads()) {
+            append.answer(new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + Diagnosis.name(shard.id),
+                    replica.leader(), loop.directory.version()));
+        } else if (shard.isDropped() || !replica.reachesMajority() || !(shard.isAnswering() || replica.leads())) {
+            append.answer(shard.refusal());
+        } else {
+            // An election is under way. Its end answers sooner than the client's next guess would.
+            parked.removeIf(Waits.Wait::isOver);
+            parked.add(set.waits.until(append.deadline, () -> submit(append), () -> append.answer(shard.refusal())));
+        }
+    }
+
+    /** Returns whether one of the ids is taken, in which case the append is dealt with. */
+    private boolean isRepeat(PendingAppend append) {
+        for (Id128 key : append.draft.eventKeys()) {
+            PendingAppend first = set.proposals.holding(key);
+            if (first != null) {
+                retryAfter(first, append);
+                return true;
+            }
+            long index = loop.store.findEvent(shard.id, key);
+            if (index != 0) {
+                loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> compare(append, index)));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Reply compare(PendingAppend append, long index) {
+        Entry entry = Pages.entry(loop.store, shard.id, index);
+        if (entry.body() instanceof Batch first && first.draft().events().equals(append.draft.events())) {
+            loop.counters.add(Counters.Kind.DUPLICATES, 1);
+            return appended(append, first.lastVersion(), entry.position(), true);
+        }
+        return Reply.Failure.of(ErrorCode.ID_CONFLICT, "an event id of this append was used before, for other content");
+    }
+
+    private void conflict(PendingAppend append, @Nullable PendingAppend newest) {
+        long version = committedVersion(append);
+        if (newest != null && version == append.expectedVersion) {
+            retryAfter(newest, append);
+        } else if (append.provedFresh) {
+            append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT,
+                    "the stream is at version " + version + ", not " + append.expectedVersion, 0, version));
+        } else {
+            shard.awaitFresh(append.deadline, () -> {
+                append.provedFresh = true;
+                submit(append);
+            }, () -> append.answer(shard.refusal()));
+        }
+    }
+
+    private void retryAfter(PendingAppend earlier, PendingAppend append) {
+        shard.awaitCommit(Objects.requireNonNull(earlier.position).index(), append.deadline, () -> submit(append),
+                () -> append.answer(shard.refusal()));
+    }
+
+    private void propose(PendingAppend append, long firstVersion) {
+        Draft draft = append.draft;
+        if (loop.store.health() != Store.Health.OK) {
+            append.refuse(ErrorCode.DISK_FULL, "node " + loop.self() + " cannot write: " + loop.store.trouble());
+        } else if (proposedBytes + draft.weight() > WINDOW_BYTES) {
+            append.refuse(ErrorCode.OVERLOADED, Diagnosis.name(shard.id) + " has too many appends in flight");
+        } else if (!quotas.spend(draft.tenantId(), append.bytesPerSecond, draft.weight(), loop.now())) {
+            append.refuse(ErrorCode.OVERLOADED, "the tenant is over its quota");
+        } else {
+            Batch batch = new Batch(firstVersion, loop.platform.wallMillis(), draft);
+            append.position = shard.replica.propose(batch);
+            append.lastVersion = batch.lastVersion();
+            term = shard.replica.term();
+            proposed.add(append);
+            proposedBytes += draft.weight();
+            set.proposals.add(append);
+        }
+    }
+
+    /** An entry at a waiting append's index may be another leader's, so the hash decides. */
+    void onCommit() {
+        while (!proposed.isEmpty() && !shard.isDropped()) {
+            Position position = Objects.requireNonNull(proposed.getFirst().position);
+            if (position.index() > shard.committed() || !shard.replica.chain().holds(position)) {
+                return;
+            }
+            PendingAppend append = release();
+            loop.counters.add(Counters.Kind.APPENDS, 1);
+            append.answer(appended(append, append.lastVersion, position, false));
+        }
+    }
+
+    void onChange() {
+        onCommit();
+        if (shard.isDropped() || !shard.replica.leads() || shard.replica.term() != term) {
+            while (!proposed.isEmpty()) {
+                release().refuse(ErrorCode.OUTCOME_UNKNOWN,
+                        "the leader changed before the append was confirmed; retry it with the same event ids");
+            }
+        }
+        if (!parked.isEmpty()) {
+            List<Waits.Wait> waiting = List.copyOf(parked);
+            parked.clear();
+            waiting.forEach(Waits.Wait::wake);
+        }
+    }
+
+    private PendingAppend release() {
+        PendingAppend append = proposed.removeFirst();
+        proposedBytes -= append.draft.weight();
+        set.proposals.remove(append);
+        return append;
+    }
+
+    private Reply appended(PendingAppend append, long version, Position position, boolean duplicate) {
+        // The directory's entries belong to no tenant, and nothing reads them by token.
+        String token = shard.id == Shards.DIRECTORY
+                ? ""
+                : new Token(shard.id, position).encode(loop.cluster(), append.draft.tenantId());
+        return new Reply.Appended(version, token, duplicate);
+    }
+}

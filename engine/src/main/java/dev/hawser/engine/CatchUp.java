@@ -1,0 +1,98 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.DamagedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Reads stored runs for members that are behind: off the loop, in turn, and only as fast as each link drains. */
+final class CatchUp {
+    private static final int BATCH_BYTES = 256 << 10;
+    /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
+    private static final int MAX_BATCH_BYTES = 12 << 20;
+    private static final int LOADS_PER_TASK = 16;
+    private static final int TASKS_PER_PEER = 4;
+
+    private record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then) {}
+
+    private static final class Lane {
+        final ArrayDeque<Load> loads = new ArrayDeque<>();
+        int tasks;
+    }
+
+    private final Loop loop;
+    private final Repairs repairs;
+    private final Map<Integer, Lane> lanes = new TreeMap<>();
+
+    CatchUp(Loop loop, Repairs repairs) {
+        this.loop = loop;
+        this.repairs = repairs;
+    }
+
+    void load(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
+        lanes.computeIfAbsent(node, _ -> new Lane()).loads.add(new Load(shard, from, pastTerm, then));
+    }
+
+    /** Starts what the links have room for, and returns whether anything still waits for room. */
+    boolean pump(Liveness liveness) {
+        boolean waiting = false;
+        for (Map.Entry<Integer, Lane> entry : lanes.entrySet()) {
+            Lane lane = entry.getValue();
+            while (!lane.loads.isEmpty() && !liveness.reachable(entry.getKey())) {
+                lane.loads.removeFirst().then.accept(List.of());
+            }
+            while (!lane.loads.isEmpty() && lane.tasks < TASKS_PER_PEER && loop.platform.hasRoom(entry.getKey())) {
+                start(lane);
+            }
+            waiting |= !lane.loads.isEmpty() && lane.tasks == 0;
+        }
+        return waiting;
+    }
+
+    private void start(Lane lane) {
+        List<Load> loads = new ArrayList<>();
+        while (loads.size() < LOADS_PER_TASK && !lane.loads.isEmpty()) {
+            loads.add(lane.loads.removeFirst());
+        }
+        lane.tasks++;
+        loop.offload(() -> read(loads), batches -> {
+            lane.tasks--;
+            // Those that did not fit go first next time; those that did queue again behind the other shards.
+            loads.subList(batches.size(), loads.size()).reversed().forEach(lane.loads::addFirst);
+            for (int i = 0; i < batches.size(); i++) {
+                loads.get(i).then.accept(batches.get(i));
+            }
+        });
+    }
+
+    private List<List<Run>> read(List<Load> loads) {
+        List<List<Run>> batches = new ArrayList<>();
+        long bytes = 0;
+        while (batches.size() < loads.size() && bytes < BATCH_BYTES) {
+            batches.add(read(loads.get(batches.size())));
+            bytes += batches.getLast().stream().mapToLong(Run::weight).sum();
+        }
+        loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, bytes);
+        return batches;
+    }
+
+    private List<Run> read(Load load) {
+        List<Run> runs = new ArrayList<>();
+        try {
+            int bytes = 0;
+            for (Run run = loop.store.run(load.shard, load.from); run != null;) {
+                runs.add(run);
+                bytes += run.weight();
+                boolean enough = bytes >= (run.last().term() > load.pastTerm ? BATCH_BYTES : MAX_BATCH_BYTES);
+                run = enough ? null : loop.store.run(load.shard, run.last().index() + 1);
+            }
+        } catch (DamagedException damage) {
+            repairs.found(damage);
+        }
+        return runs;
+    }
+}

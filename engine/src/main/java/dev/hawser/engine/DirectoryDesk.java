@@ -1,0 +1,159 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.storage.DamagedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
+ * On any other node, it passes reports to the peer nearest that leader, so the leader needs no link to every node.
+ */
+final class DirectoryDesk {
+    private static final int MAX_WAITING_REPORTS = 256;
+    private static final int MAX_REPORT_BYTES = 4096;
+
+    private record Submitted(long index, Consumer<Reply> reply, long at) {}
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final ShardSet shards;
+    private final DirectorySync sync;
+    private final List<byte[]> reports = new ArrayList<>();
+    private final List<Submitted> unapplied = new ArrayList<>();
+    private boolean publishing;
+
+    DirectoryDesk(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.shards = shards;
+        this.sync = sync;
+    }
+
+    void report(byte[] record) {
+        relay(new Message.Report(Pulse.UNREACHABLE_HOPS, record));
+    }
+
+    /** Reports may be lost on the way: each sender repeats its own until the directory shows it. */
+    void relay(Message.Report report) {
+        if (report.record().length > MAX_REPORT_BYTES) {
+            return;
+        }
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        if (shard != null && shard.replica.leads()) {
+            if (loop.directory.wantsReport(report.record())) {
+                reports.add(report.record());
+            }
+            if (reports.size() == MAX_WAITING_REPORTS) {
+                appendReports();
+            }
+        } else if (report.hopsLeft() > 0) {
+            int hops = shards.liveness.directoryHops();
+            List<Integer> nearer = shards.liveness.peers(pulse -> pulse.directoryHops() < hops);
+            if (!nearer.isEmpty()) {
+                flusher.send(nearer.get(loop.platform.random().nextInt(nearer.size())),
+                        new Message.Report(Math.min(report.hopsLeft(), Pulse.UNREACHABLE_HOPS) - 1, report.record()));
+            }
+        }
+    }
+
+    private void appendReports() {
+        append(List.copyOf(reports), _ -> {});
+        reports.clear();
+    }
+
+    /** Replies once the records are committed and applied here, with their directory index as the version. */
+    void append(List<byte[]> records, Consumer<Reply> reply) {
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        if (shard == null) {
+            reply.accept(shards.misrouted(Shards.DIRECTORY));
+            return;
+        }
+        RandomGenerator random = loop.platform.random();
+        List<Event> events = records.stream()
+                .map(record -> Event.binary(Long.toHexString(random.nextLong()), "", record)).toList();
+        Draft draft = new Draft(Id128.ZERO, "", "directory", Id128.random(random), events);
+        shard.appends.submit(new PendingAppend(loop, null, 0, answer -> {
+            if (answer instanceof Reply.Appended appended) {
+                long index = loop.store.findVersion(Shards.DIRECTORY, draft.streamKey(), appended.version());
+                unapplied.add(new Submitted(index, reply, loop.now()));
+            } else {
+                reply.accept(answer);
+            }
+        }, draft, Request.Append.ANY_VERSION, 0));
+    }
+
+    void publish() {
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        long after = loop.directory.version();
+        if (publishing || shard == null || !shard.replica.leads() || shard.committed() <= after) {
+            return;
+        }
+        publishing = true;
+        long through = shard.committed();
+        loop.offload(() -> nextDelta(after, through), entries -> {
+            if (entries.isEmpty() || shard.isDropped()) {
+                publishing = false;
+                return;
+            }
+            shard.replica.checkpoint(entries.getLast().position(), checkpoint -> loop.later(() -> {
+                publishing = false;
+                if (checkpoint != null && sync.accept(List.of(new Delta(entries, checkpoint))) == null) {
+                    publish();
+                }
+            }));
+        });
+    }
+
+    /**
+     * A delta ends at its first batch of records. So every node checks it against the same keys and members, even if
+     * two leaders cut the log differently.
+     */
+    private List<Entry> nextDelta(long after, long through) {
+        List<Entry> entries = new ArrayList<>();
+        try {
+            for (long index = after + 1; index <= Math.min(through, after + Delta.MAX_ENTRIES / 16); index++) {
+                entries.add(Pages.entry(loop.store, Shards.DIRECTORY, index));
+                if (entries.getLast().body() instanceof Batch) {
+                    break;
+                }
+            }
+        } catch (DamagedException damage) {
+            shards.repairs.found(damage);
+        }
+        return entries;
+    }
+
+    void answerApplied() {
+        unapplied.removeIf(submitted -> {
+            boolean applied = submitted.index <= loop.directory.version();
+            boolean late = loop.now() - submitted.at > shards.host.timing().patience();
+            if (applied || late) {
+                submitted.reply.accept(applied
+                        ? new Reply.Appended(submitted.index, "", false)
+                        : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the order is committed, and not yet in force"));
+            }
+            return applied || late;
+        });
+    }
+
+    void tick() {
+        if (!reports.isEmpty()) {
+            appendReports();
+        }
+        publish();
+        answerApplied();
+    }
+}

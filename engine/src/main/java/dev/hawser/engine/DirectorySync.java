@@ -1,0 +1,126 @@
+package dev.hawser.engine;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps this node's directory copy up to date from any peer, stores its deltas, and relays them in turn. */
+final class DirectorySync {
+    private static final int REPLY_BYTES = 1 << 20;
+    private static final int REPLY_DELTAS = 256;
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final Liveness liveness;
+    private final Consumer<Set<Integer>> onAdvance;
+    /** The note that holds each delta, by the delta's last index. */
+    private final NavigableMap<Long, Integer> notes = new TreeMap<>();
+    private final Set<Integer> serving = new HashSet<>();
+    private long pulledAt;
+    private boolean pulling;
+    private int turn;
+
+    DirectorySync(Loop loop, Flusher flusher, Liveness liveness, Consumer<Set<Integer>> onAdvance) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.liveness = liveness;
+        this.onAdvance = onAdvance;
+    }
+
+    /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
+    void replay() {
+        for (int note = 0; note < loop.store.noteCount(); note++) {
+            Delta delta = read(note);
+            if (delta != null && loop.directory.apply(delta).advanced()) {
+                notes.put(loop.directory.version(), note);
+            }
+        }
+    }
+
+    private @Nullable Delta read(int note) {
+        byte[] bytes = loop.store.note(note);
+        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
+    }
+
+    @Nullable
+    Rejection accept(List<Delta> deltas) {
+        long before = loop.directory.version();
+        Set<Integer> changed = new HashSet<>();
+        Rejection rejection = null;
+        for (int i = 0; i < deltas.size() && rejection == null; i++) {
+            Directory.Applied applied = loop.directory.apply(deltas.get(i));
+            rejection = applied.rejection();
+            if (applied.advanced()) {
+                WireWriter out = new WireWriter();
+                deltas.get(i).write(out);
+                notes.put(loop.directory.version(), loop.store.noteCount());
+                loop.store.addNote(out.toBytes());
+                changed.addAll(applied.changedShards());
+            }
+        }
+        if (loop.directory.version() > before) {
+            pulling = false;
+            onAdvance.accept(changed);
+            liveness.peers(_ -> true).forEach(peer -> flusher.send(peer, new Message.Pull(loop.directory.version())));
+        }
+        return rejection;
+    }
+
+    void onPull(int from, long after) {
+        if (after > loop.directory.version()) {
+            pull(from);
+        } else if (after < loop.directory.version() && loop.platform.hasRoom(from) && serving.add(from)) {
+            List<Integer> wanted = notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).toList();
+            loop.offload(() -> read(wanted), deltas -> {
+                serving.remove(from);
+                flusher.send(from, new Message.Deltas(deltas));
+            });
+        }
+    }
+
+    private List<Delta> read(List<Integer> wanted) {
+        List<Delta> deltas = new ArrayList<>();
+        long bytes = 0;
+        for (int note : wanted) {
+            Delta delta = bytes < REPLY_BYTES ? read(note) : null;
+            if (delta == null) {
+                break;
+            }
+            deltas.add(delta);
+            bytes += delta.entries().stream().mapToLong(entry -> entry.body().weight()).sum();
+        }
+        return deltas;
+    }
+
+    /** A peer that claims a version which it cannot supply costs one wait, and then it is another's turn. */
+    void tick() {
+        if (pulling && loop.now() - pulledAt > loop.settings.failureNanos() / 2) {
+            pulling = false;
+        }
+        if (!pulling) {
+            List<Integer> ahead = liveness.peers(pulse -> pulse.directoryVersion() > loop.directory.version());
+            if (!ahead.isEmpty()) {
+                pull(ahead.get(Math.floorMod(turn++, ahead.size())));
+            }
+        }
+    }
+
+    private void pull(int from) {
+        if (!pulling) {
+            pulling = true;
+            pulledAt = loop.now();
+            flusher.send(from, new Message.Pull(loop.directory.version()));
+        }
+    }
+}

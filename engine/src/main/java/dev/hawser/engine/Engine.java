@@ -1,0 +1,318 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.gate.Gate;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node, without sockets, threads or a clock of its own. A frame passes the gate on the thread that brought it;
+ * the one thread that calls {@link #step()} owns all replicas. Every other method is safe from any thread.
+ */
+public final class Engine {
+    private static final long SECOND_NANOS = 1_000_000_000;
+    private static final long WAIT_FOR_ROOM_NANOS = 1_000_000;
+    /** Keeps a turn short enough that timers and syncs are not starved. */
+    private static final int TASKS_PER_TURN = 4096;
+
+    private final long boot;
+    private final Loop loop;
+    private final Proofs proofs;
+    private final Gate gate;
+    private final Liveness liveness;
+    private final Flusher flusher;
+    private final Pacer pacer;
+    private final CatchUp catchUp;
+    private final ShardSet shards;
+    private final FrontDoor door;
+    private final DirectorySync sync;
+    private final DirectoryDesk desk;
+    private final Lookout lookout;
+    private final AtomicLong waitingFrameBytes = new AtomicLong();
+
+    private volatile boolean founded;
+    private long tickAt;
+    private long secondAt;
+    private long gatherUntil;
+
+    /**
+     * Recovers from the store.
+     *
+     * @param directory fresh from the genesis; the stored deltas are applied to it here
+     * @param firstBoot true only until {@link #founded()} has once been seen true for this node
+     */
+    public Engine(Settings settings, Signer signer, Directory directory, Store store, Platform platform,
+            boolean firstBoot) {
+        boot = platform.random().nextLong();
+        loop = new Loop(settings, platform, directory, store);
+        proofs = new Proofs(directory);
+        gate = new Gate(settings.node(), directory, proofs, loop.counters.rejections());
+        liveness = new Liveness(loop, boot);
+        flusher = new Flusher(loop, signer);
+        pacer = new Pacer(settings, loop.now());
+        Repairs repairs = new Repairs(loop, flusher);
+        catchUp = new CatchUp(loop, repairs);
+        shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp), repairs);
+        door = new FrontDoor(loop, shards);
+        sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
+        desk = new DirectoryDesk(loop, flusher, shards, sync);
+        lookout = new Lookout(loop, flusher, liveness, desk);
+        tickAt = loop.now();
+        secondAt = loop.now();
+        gatherUntil = loop.now();
+        sync.replay();
+        shards.start(boot, firstBoot, desk);
+        flusher.afterSync(() -> founded = true);
+        loop.later(() -> directoryAdvanced(Set.of()));
+    }
+
+    /** Does one turn's work, and returns the nanoseconds until the next is due, unless a wake comes first. */
+    public long step() {
+        loop.readClock();
+        if (loop.store.health() == Store.Health.FAILED) {
+            return SECOND_NANOS;
+        }
+        if (gatherUntil - loop.now() > 0) {
+            return gatherUntil - loop.now();
+        }
+        try {
+            return turn();
+        } catch (DamagedException index) {
+            // The store has failed, so nothing more happens here until a restart rebuilds its index.
+            loop.alarm(loop.store.trouble());
+            return 0;
+        }
+    }
+
+    private long turn() {
+        flusher.completeSyncs();
+        loop.runDeferred();
+        loop.runPosted(TASKS_PER_TURN);
+        if (liveness.takeNews() || loop.now() - tickAt >= 0) {
+            tick();
+        }
+        boolean waitingForRoom = catchUp.pump(liveness);
+        loop.runDeferred();
+        flusher.flush();
+        loop.runDeferred();
+        long gather = pacer.gatherNanos();
+        gatherUntil = loop.now() + gather;
+        boolean more = loop.rest(gather > 0) || flusher.hasWork();
+        long next = gather > 0 || more ? gatherUntil : waitingForRoom ? loop.now() + WAIT_FOR_ROOM_NANOS : tickAt;
+        return Math.max(0, next - loop.platform.nanos());
+    }
+
+    private void tick() {
+        long failure = loop.settings.failureNanos();
+        liveness.look(loop.store.health() == Store.Health.OK && flusher.syncWaitNanos() < failure, shards.led());
+        boolean restless = shards.tick();
+        tickAt = loop.now() + failure / (restless ? 60 : 12);
+        loop.runDeferred();
+        door.tick();
+        sync.tick();
+        desk.tick();
+        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), loop.now());
+        if (loop.now() - secondAt >= 0) {
+            secondAt = loop.now() + SECOND_NANOS;
+            loop.store.tick();
+            shards.repairs.eachSecond();
+            lookout.eachSecond();
+        }
+    }
+
+    private void directoryAdvanced(Set<Integer> changedShards) {
+        shards.reconcile(changedShards);
+        desk.answerApplied();
+        loop.platform.connect(loop.directory.peersOf(loop.self()));
+        loop.platform.directoryChanged();
+    }
+
+    /** Takes one frame from a peer. The buffer is not kept. */
+    public void receive(Peer from, ByteBuffer frame) {
+        int bytes = frame.remaining();
+        List<Verified> passed = gate.admit(from, frame);
+        if (!passed.isEmpty()) {
+            waitingFrameBytes.addAndGet(bytes);
+            loop.post(() -> {
+                waitingFrameBytes.addAndGet(-bytes);
+                passed.forEach(this::dispatch);
+            });
+        }
+    }
+
+    private void dispatch(Verified verified) {
+        Peer from = verified.from();
+        // The key may have been retired while the frame waited.
+        Rejection rejection = from.keyRank() < loop.directory.keyFloor(from.node())
+                ? Rejection.RETIRED_KEY
+                : route(from.node(), verified);
+        if (rejection != null) {
+            loop.counters.rejections().count(from.node(), rejection);
+        }
+        loop.runDeferred();
+    }
+
+    private @Nullable Rejection route(int from, Verified verified) {
+        switch (verified.message()) {
+            case Message.ForShard message -> {
+                return shards.receive(verified, message);
+            }
+            case Message.Deltas deltas -> {
+                return sync.accept(deltas.deltas());
+            }
+            case Message.Pull pull -> sync.onPull(from, pull.after());
+            case Message.Report report -> desk.relay(report);
+            case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
+        }
+        return null;
+    }
+
+    /** While this is true, the transport should stop reading peers' frames. */
+    public boolean backlogged() {
+        long bound = loop.settings.queueBytes();
+        return waitingFrameBytes.get() > bound || loop.store.backlogBytes() > bound;
+    }
+
+    /** A data lane to the node has opened. */
+    public void linked(int node) {
+        loop.post(() -> showVouch(node));
+    }
+
+    private void showVouch(int node) {
+        Vouch vouch = shards.host.ownVouch();
+        if (vouch != null) {
+            flusher.send(node, new Message.Vouched(vouch));
+        }
+    }
+
+    /** Answers any request but a {@link Request.Call}, once, on any thread. */
+    public void handle(Request request, Consumer<Reply> reply) {
+        door.handle(request, reply);
+    }
+
+    /** At the directory's leader, appends a record. The reply's version is its index, once it is applied here. */
+    public CompletableFuture<Reply> submit(byte[] record) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        loop.post(() -> desk.append(List.of(record), reply::complete));
+        return reply;
+    }
+
+    /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
+    public CompletableFuture<Reply> vouch(Vouch vouch) {
+        return onLoop(() -> {
+            if (vouch.node() != loop.self() || vouch.boot() != boot || proofs.check(vouch) != null) {
+                return Reply.Failure.of(ErrorCode.FORBIDDEN,
+                        "the statement is not the current authority's, or not about this boot of this node");
+            }
+            shards.host.remember(vouch);
+            liveness.peers(_ -> true).forEach(this::showVouch);
+            long changed = 0;
+            for (HostedShard shard : shards.all()) {
+                changed += shard.replica.vouch(boot, vouch.acceptLoss()) ? 1 : 0;
+            }
+            return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
+        });
+    }
+
+    /**
+     * Gathers a checkpoint on a committed entry, or, with index 0, on a commit that is at least as new as this call.
+     * It fails with {@link RefusedException} if this replica cannot.
+     */
+    public CompletableFuture<Checkpoint> checkpoint(int shard, long index) {
+        CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+        loop.post(() -> {
+            HostedShard hosted = shards.get(shard);
+            if (hosted == null) {
+                result.completeExceptionally(new RefusedException(shards.misrouted(shard)));
+            } else {
+                hosted.checkpoint(index, result);
+            }
+        });
+        return result;
+    }
+
+    public CompletableFuture<NodeReport> report() {
+        return onLoop(() -> {
+            List<NodeReport.ReplicaReport> replicas = shards.all().stream().map(HostedShard::report)
+                    .sorted(Comparator.comparingInt(NodeReport.ReplicaReport::shard)).toList();
+            boolean ready = door.isCurrent() && shards.all().stream().allMatch(HostedShard::isSureOrJoining);
+            List<NodeReport.Rejected> rejected = loop.counters.rejections().snapshot().entrySet().stream()
+                    .map(each -> new NodeReport.Rejected(each.getKey().sender(), each.getKey().reason(),
+                            each.getValue()))
+                    .toList();
+            return new NodeReport(loop.self(), boot, signer().enrolment().rank(), loop.directory.version(), ready,
+                    lookout.unreachable(), loop.store.trouble(), replicas, rejected, loop.alarms(),
+                    loop.counters.get(Counters.Kind.ELECTIONS_WON));
+        });
+    }
+
+    /** A replica, for reading its state on the thread that calls {@link #step()}, as the simulator's checkers do. */
+    public @Nullable Replica replica(int shard) {
+        HostedShard hosted = shards.get(shard);
+        return hosted == null ? null : hosted.replica;
+    }
+
+    private <T> CompletableFuture<T> onLoop(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, loop::post);
+    }
+
+    /** Whether this node's copy of the directory is no older than the cluster's was when this node started. */
+    public boolean isCurrent() {
+        return door.isCurrent();
+    }
+
+    /** Whether the replicas made at start are durable, so that the first-boot marker can go. */
+    public boolean founded() {
+        return founded;
+    }
+
+    public void useSigner(Signer newer) {
+        flusher.use(newer);
+    }
+
+    public Signer signer() {
+        return flusher.signer();
+    }
+
+    public Liveness liveness() {
+        return liveness;
+    }
+
+    public long boot() {
+        return boot;
+    }
+
+    public Directory directory() {
+        return loop.directory;
+    }
+
+    public Store store() {
+        return loop.store;
+    }
+
+    public Counters counters() {
+        return loop.counters;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
+final class Flusher {
+    private static final int FRAME_BYTES = 1 << 20;
+    private static final int STATEMENTS_PER_SEAL = 1 << 16;
+
+    private record Sync(long ticket, long startedAt, List<Runnable> tasks) {}
+
+    private static final class Outgoing {
+        final int node;
+        List<Message> messages = new ArrayList<>();
+        int bytes;
+
+        Outgoing(int node) {
+            this.node = node;
+        }
+    }
+
+    private final Loop loop;
+    private final List<Outgoing> outgoing = new ArrayList<>();
+    private final ArrayDeque<Sync> syncs = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> flushing = new ArrayDeque<>();
+    private final List<Hash> statements = new ArrayList<>();
+    private final List<Consumer<Seal>> sealed = new ArrayList<>();
+    private List<Runnable> afterSync = new ArrayList<>();
+    private boolean unsent;
+    private volatile Signer signer;
+
+    Flusher(Loop loop, Signer signer) {
+        this.loop = loop;
+        this.signer = signer;
+    }
+
+    Signer signer() {
+        return signer;
+    }
+
+    void use(Signer newer) {
+        signer = newer;
+    }
+
+    void atFlush(Runnable task) {
+        flushing.add(task);
+    }
+
+    void seal(Hash statement, Consumer<Seal> then) {
+        statements.add(statement);
+        sealed.add(then);
+    }
+
+    void afterSync(Runnable task) {
+        afterSync.add(task);
+    }
+
+    void send(int node, Message message) {
+        Outgoing to = outgoing(node);
+        int bytes = weight(message);
+        if (to.bytes + bytes > FRAME_BYTES || to.messages.size() == Frame.MAX_MESSAGES) {
+            transmit(to);
+        }
+        to.messages.add(message);
+        to.bytes += bytes;
+        unsent = true;
+    }
+
+    private static int weight(Message message) {
+        return switch (message) {
+            case Message.Ack _,Message.Probe _ -> 80;
+            case Message.Append append -> {
+                int bytes = 0;
+                for (Run run : append.runs()) {
+                    bytes += run.weight();
+                }
+                yield bytes;
+            }
+            case Message.Copy _,Message.Deltas _ -> FRAME_BYTES;
+            default -> 2048;
+        };
+    }
+
+    private Outgoing outgoing(int node) {
+        for (Outgoing to : outgoing) {
+            if (to.node == node) {
+                return to;
+            }
+        }
+        outgoing.add(new Outgoing(node));
+        return outgoing.getLast();
+    }
+
+    private void transmit(Outgoing to) {
+        if (!to.messages.isEmpty()) {
+            loop.counters.add(Counters.Kind.FRAMES_SENT, 1);
+            loop.platform.send(to.node, new Frame(loop.cluster(), to.messages));
+            to.messages = new ArrayList<>(to.messages.size());
+            to.bytes = 0;
+        }
+    }
+
+    boolean hasWork() {
+        return unsent || !flushing.isEmpty() || !statements.isEmpty() || !afterSync.isEmpty()
+                || (!syncs.isEmpty() && syncs.getFirst().ticket <= loop.store.synced());
+    }
+
+    /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
+    void flush() {
+        for (Runnable task = flushing.poll(); task != null; task = flushing.poll()) {
+            task.run();
+        }
+        sealAll();
+        if (unsent) {
+            unsent = false;
+            outgoing.forEach(this::transmit);
+        }
+        long ticket = loop.store.flush();
+        if (!afterSync.isEmpty()) {
+            loop.counters.add(Counters.Kind.FLUSHES, 1);
+            syncs.add(new Sync(ticket, loop.now(), afterSync));
+            afterSync = new ArrayList<>(afterSync.size());
+        }
+    }
+
+    private void sealAll() {
+        int count = statements.size();
+        for (int from = 0; from < count; from += STATEMENTS_PER_SEAL) {
+            loop.counters.add(Counters.Kind.SEALS, 1);
+            List<Seal> seals = signer.seal(statements.subList(from, Math.min(count, from + STATEMENTS_PER_SEAL)));
+            for (int i = 0; i < seals.size(); i++) {
+                sealed.get(from + i).accept(seals.get(i));
+            }
+        }
+        // What those callbacks asked to have sealed waits for the next flush.
+        statements.subList(0, count).clear();
+        sealed.subList(0, count).clear();
+    }
+
+    void completeSyncs() {
+        long synced = loop.store.synced();
+        while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
+            syncs.removeFirst().tasks.forEach(Runnable::run);
+        }
+    }
+
+    /** How long the oldest unfinished sync has taken so far. */
+    long syncWaitNanos() {
+        return syncs.isEmpty() ? 0 : loop.now() - syncs.getFirst().startedAt;
+    }
+}

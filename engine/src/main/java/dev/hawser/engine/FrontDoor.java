@@ -1,0 +1,225 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.Credential;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Tenant;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Token;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client's request on the thread that brought it: credential, limits, route and load. */
+final class FrontDoor {
+    static final Reply.Failure UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
+            "the credential is not known to this cluster, or has been revoked");
+    /** The same whether or not the tenant exists. */
+    private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,
+            "the credential does not allow this on that tenant, or there is no such tenant");
+    private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
+            "this node has too much in flight; slow down and retry");
+    private static final int MAX_READS = 32_768;
+    private static final int MAX_DOUBTS = 1024;
+
+    private final Loop loop;
+    private final ShardSet shards;
+    private final Directory directory;
+    private final Reads reads;
+    private final Admission appending;
+    private final Admission reading = new Admission(MAX_READS);
+    private final AtomicInteger doubts = new AtomicInteger();
+    /** Why this node cannot trust its directory copy yet, or null once it can. */
+    private volatile @Nullable String notCurrent = "this node has just started";
+
+    FrontDoor(Loop loop, ShardSet shards) {
+        this.loop = loop;
+        this.shards = shards;
+        directory = loop.directory;
+        reads = new Reads(shards);
+        appending = new Admission(loop.settings.queueBytes());
+    }
+
+    /** An old disk may hold a credential that has since been revoked. */
+    void tick() {
+        if (notCurrent == null || shards.anySure()) {
+            notCurrent = null;
+        } else if (shards.all().isEmpty()) {
+            boolean level = !shards.liveness.peers(_ -> true).isEmpty() && !isBehindPeers();
+            notCurrent = level ? null : "this node is still catching up on the directory";
+        } else {
+            notCurrent = shards.all().getLast().refusal().message();
+        }
+    }
+
+    boolean isCurrent() {
+        return notCurrent == null || shards.anySure();
+    }
+
+    private boolean isBehindPeers() {
+        return !shards.liveness.peers(pulse -> pulse.directoryVersion() > directory.version()).isEmpty();
+    }
+
+    void handle(Request request, Consumer<Reply> client) {
+        handle(request, false, reply -> {
+            if (reply instanceof Reply.Failure failure) {
+                loop.counters.countRefusal(failure.code());
+            }
+            client.accept(reply);
+        });
+    }
+
+    private void handle(Request request, boolean waited, Consumer<Reply> reply) {
+        String trouble = shards.anySure() ? null : notCurrent;
+        long version = directory.version();
+        Credential credential = directory.authenticate(request.key());
+        if (trouble != null && !(request instanceof Request.Routes && credential != null && credential.admin())) {
+            reply.accept(
+                    Reply.Failure.of(ErrorCode.UNAVAILABLE, credential == null ? "this node is starting" : trouble));
+            return;
+        }
+        if (credential == null) {
+            if (Directory.notBefore(request.key()) > version) {
+                doubt(request, waited, UNAUTHENTICATED, reply);
+            } else {
+                reply.accept(UNAUTHENTICATED);
+            }
+            return;
+        }
+        String name = switch (request) {
+            case Request.Append append -> append.tenant();
+            case Request.Read read -> read.tenant();
+            case Request.Locate locate -> locate.tenant();
+            case Request.Feed feed -> feed.tenant();
+            case Request.Routes _,Request.Call _ -> null;
+        };
+        Tenant tenant = name == null ? null : directory.tenant(name);
+        if (!allows(credential, request)) {
+            reply.accept(FORBIDDEN);
+        } else if (name != null && tenant == null) {
+            doubt(request, waited, FORBIDDEN, reply);
+        } else {
+            Reply immediate = enter(request, tenant, version, reply);
+            if (immediate != null) {
+                reply.accept(immediate);
+            }
+        }
+    }
+
+    private static boolean allows(Credential credential, Request request) {
+        return switch (request) {
+            case Request.Append append -> credential.mayWrite(append.tenant());
+            case Request.Read read -> credential.mayRead(read.tenant());
+            case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
+            case Request.Feed feed ->
+                feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
+            case Request.Routes _ -> true;
+            case Request.Call _ -> false;
+        };
+    }
+
+    /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
+    private void doubt(Request request, boolean waited, Reply.Failure refusal, Consumer<Reply> reply) {
+        if (waited) {
+            reply.accept(isBehindPeers()
+                    ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
+                    : refusal);
+        } else if (doubts.incrementAndGet() > MAX_DOUBTS) {
+            doubts.decrementAndGet();
+            reply.accept(OVERLOADED);
+        } else {
+            Runnable again = () -> {
+                doubts.decrementAndGet();
+                handle(request, true, reply);
+            };
+            loop.post(() -> shards.waits.until(loop.now() + loop.settings.failureNanos() / 3, again, again));
+        }
+    }
+
+    /** Returns the reply if there is one at once. */
+    private @Nullable Reply enter(Request request, @Nullable Tenant tenant, long version, Consumer<Reply> reply) {
+        return switch (request) {
+            case Request.Append append -> append(append, Objects.requireNonNull(tenant), version, reply);
+            case Request.Read read -> read(read, Objects.requireNonNull(tenant), version, reply);
+            case Request.Feed feed -> feed(feed, tenant, version, reply);
+            case Request.Locate _ -> new Reply.Located(Objects.requireNonNull(tenant).shards());
+            case Request.Routes _,Request.Call _ -> directory.routes();
+        };
+    }
+
+    private @Nullable Reply append(Request.Append append, Tenant tenant, long version, Consumer<Reply> reply) {
+        Reply.Failure problem = Limits.check(append);
+        if (problem != null) {
+            return problem;
+        }
+        int id = tenant.shards().shardOf(append.stream());
+        HostedShard shard = shards.get(id);
+        if (shard == null) {
+            return shards.misrouted(id);
+        }
+        long bytes = 0;
+        for (Event event : append.events()) {
+            bytes += 256 + event.data().length;
+        }
+        long cost = bytes;
+        if (loop.store.backlogBytes() > loop.settings.queueBytes() || !appending.enter(tenant.id(), cost)) {
+            return OVERLOADED;
+        }
+        Draft draft = new Draft(tenant.id(), tenant.name(), append.stream(), Id128.random(loop.platform.random()),
+                append.events());
+        PendingAppend pending = new PendingAppend(loop, append.key(), version, answer -> {
+            appending.leave(tenant.id(), cost);
+            reply.accept(answer);
+        }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
+        loop.post(() -> shard.appends.submit(pending));
+        return null;
+    }
+
+    private @Nullable Reply read(Request.Read read, Tenant tenant, long version, Consumer<Reply> reply) {
+        String problem = Limits.nameProblem("stream name", read.stream());
+        if (problem != null || read.limit() < 1 || read.limit() > Limits.PAGE_EVENTS) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST,
+                    problem != null ? problem : "the limit must be from 1 to " + Limits.PAGE_EVENTS);
+        }
+        Token token = read.token() == null ? null : Token.decode(read.token(), loop.cluster(), tenant.id());
+        if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
+            return Pages.BAD_TOKEN;
+        }
+        return startRead(tenant.shards().shardOf(read.stream()), tenant.id(), read, version, reply,
+                (shard, pending) -> reads.read(shard, pending, read, tenant, token));
+    }
+
+    private @Nullable Reply feed(Request.Feed feed, @Nullable Tenant tenant, long version, Consumer<Reply> reply) {
+        if (tenant == null ? feed.shard() >= directory.shardCount() : !tenant.shards().contains(feed.shard())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not part of this feed");
+        }
+        if (feed.limit() > Limits.PAGE_EVENTS) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
+        }
+        return startRead(feed.shard(), tenant == null ? Id128.ZERO : tenant.id(), feed, version, reply,
+                (shard, pending) -> reads.feed(shard, pending, feed, tenant));
+    }
+
+    private @Nullable Reply startRead(int id, Id128 payer, Request request, long version, Consumer<Reply> reply,
+            BiConsumer<HostedShard, Pending> start) {
+        HostedShard shard = shards.get(id);
+        if (shard == null) {
+            return shards.misrouted(id);
+        }
+        if (!reading.enter(payer, 1)) {
+            return OVERLOADED;
+        }
+        start.accept(shard, new Pending(directory, request.key(), version, answer -> {
+            reading.leave(payer, 1);
+            reply.accept(answer);
+        }));
+        return null;
+    }
+}

@@ -1,0 +1,221 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.consensus.Chain;
+import dev.hawser.consensus.Observer;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica on this node, with the client requests that wait on it. */
+final class HostedShard implements Observer {
+    private record CommitWait(long index, Waits.Wait pause) {}
+
+    final int id;
+    final Replica replica;
+    final Appends appends;
+    private final ShardSet set;
+    private final Loop loop;
+    private final long firstCommit;
+    private final List<CommitWait> commitWaits = new ArrayList<>(0);
+    private final Runnable afterCommit = this::afterCommit;
+
+    /** These three let other threads serve token reads without the loop. */
+    private volatile long committed;
+    private volatile boolean answering;
+    private volatile boolean dropped;
+    private boolean leading;
+
+    HostedShard(int id, ShardSet set, SavedReplica saved, long nonce) {
+        this.id = id;
+        this.set = set;
+        loop = set.loop;
+        replica = new Replica(id, set.host, this, saved, nonce);
+        appends = new Appends(this, set);
+        committed = saved.committed().index();
+        firstCommit = committed;
+    }
+
+    /** The index through which the store's indexes are complete. */
+    long committed() {
+        return committed;
+    }
+
+    boolean isAnswering() {
+        return answering;
+    }
+
+    boolean isDropped() {
+        return dropped;
+    }
+
+    @Override
+    public void committed(Position position) {
+        loop.store.commit(id, position.index());
+        committed = position.index();
+        if (answering && !replica.answers()) {
+            answering = false;
+        }
+        if (leading || !commitWaits.isEmpty()) {
+            loop.later(afterCommit);
+        }
+    }
+
+    private void afterCommit() {
+        appends.onCommit();
+        wakeCommitWaits(committed);
+        if (id == Shards.DIRECTORY) {
+            set.directoryCommitted();
+        }
+    }
+
+    private void wakeCommitWaits(long through) {
+        if (commitWaits.isEmpty()) {
+            return;
+        }
+        List<CommitWait> due = new ArrayList<>();
+        commitWaits.removeIf(each -> each.index <= through && due.add(each));
+        due.forEach(each -> each.pause.wake());
+    }
+
+    /** Waits for the commit to reach an index. It also wakes if the replica is dropped. */
+    void awaitCommit(long index, long deadline, Runnable woken, Runnable expired) {
+        commitWaits.add(new CommitWait(index, set.waits.until(deadline, woken, expired)));
+    }
+
+    /** Waits until this replica has committed everything that was committed anywhere before now. */
+    void awaitFresh(long deadline, Runnable woken, Runnable expired) {
+        Waits.Wait wait = set.waits.until(deadline, woken, expired);
+        replica.whenFresh(() -> loop.later(wait::wake));
+    }
+
+    @Override
+    public void changed() {
+        if (!dropped) {
+            answering = replica.answers();
+            if (leading != replica.leads()) {
+                leading = replica.leads();
+                set.leadershipChanged(id, leading);
+            }
+            if (answering) {
+                set.becameSure();
+            }
+            loop.later(appends::onChange);
+        }
+    }
+
+    boolean tick() {
+        if (!commitWaits.isEmpty()) {
+            commitWaits.removeIf(each -> each.pause.isOver());
+        }
+        if (answering != replica.answers()) {
+            changed();
+        }
+        return replica.tick();
+    }
+
+    void drop() {
+        dropped = true;
+        answering = false;
+        replica.close();
+        set.leadershipChanged(id, false);
+        appends.onChange();
+        wakeCommitWaits(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void settled(Checkpoint checkpoint) {
+        loop.later(() -> set.report(Directory.settledReport(checkpoint)));
+    }
+
+    @Override
+    public void equivocated(Run run, long index) {
+        loop.<@Nullable Run>offload(() -> storedRun(index), held -> loop.alarm("node " + run.seal().node()
+                + " signed two entries for shard " + id + ", term " + run.first().term() + ", index " + index
+                + "; run `hawser keys revoke` for it. Evidence: " + evidence(run) + " " + evidence(held)));
+    }
+
+    private @Nullable Run storedRun(long index) {
+        try {
+            return loop.store.run(id, index);
+        } catch (DamagedException e) {
+            return null;
+        }
+    }
+
+    /** A run's headers and seal prove what was signed, and show none of a tenant's data. */
+    private static String evidence(@Nullable Run run) {
+        if (run == null) {
+            return "(unreadable)";
+        }
+        WireWriter out = new WireWriter().list(run.entries(), (entry, to) -> entry.header().write(to));
+        run.seal().write(out);
+        return Base64.getEncoder().encodeToString(out.toBytes());
+    }
+
+    @Override
+    public void displaced() {
+        loop.alarm("another process is running as node " + loop.self() + "; stop one of the two");
+    }
+
+    /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
+    Reply.Failure refusal() {
+        int leader = replica.leader();
+        if (dropped || (replica.voice().standing() == Standing.SURE && !answering)) {
+            return set.misrouted(id);
+        }
+        boolean elsewhere = replica.isLed() && leader != loop.self();
+        String trouble = Diagnosis.of(replica, set.liveness);
+        return new Reply.Failure(ErrorCode.UNAVAILABLE,
+                trouble.isEmpty() ? Diagnosis.name(id) + " did not hear from a majority in time" : trouble,
+                elsewhere ? leader : 0, 0);
+    }
+
+    void checkpoint(long index, CompletableFuture<Checkpoint> result) {
+        Runnable refuse = () -> result.completeExceptionally(new RefusedException(refusal()));
+        Runnable gather = () -> {
+            Position position = dropped ? null : replica.chain().position(index == 0 ? committed : index);
+            if (position == null) {
+                refuse.run();
+                return;
+            }
+            replica.checkpoint(position, checkpoint -> loop.later(
+                    checkpoint == null ? refuse : () -> result.complete(checkpoint)));
+        };
+        long deadline = loop.now() + set.host.timing().patience();
+        if (!answering) {
+            refuse.run();
+        } else if (index == 0) {
+            awaitFresh(deadline, gather, refuse);
+        } else if (index > committed) {
+            awaitCommit(index, deadline, gather, refuse);
+        } else {
+            gather.run();
+        }
+    }
+
+    boolean isSureOrJoining() {
+        List<Integer> voters = loop.directory.voters(id, loop.directory.settledGeneration(id));
+        return replica.voice().standing() == Standing.SURE || voters == null || !voters.contains(loop.self());
+    }
+
+    NodeReport.ReplicaReport report() {
+        Chain chain = replica.chain();
+        return new NodeReport.ReplicaReport(id, replica.isLed() ? replica.leader() : 0, replica.term(),
+                replica.voice().standing(), replica.takesProposals(), chain.committedRoster(), chain.committed(),
+                chain.last().index(), committed - firstCommit, Diagnosis.of(replica, set.liveness));
+    }
+}

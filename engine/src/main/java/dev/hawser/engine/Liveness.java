@@ -1,0 +1,149 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is alive, from pulses that never wait behind entries. The public methods are for the liveness lane's thread.
+ * The loop works from a view that it renews each tick, so one tick's replicas all see the same.
+ */
+public final class Liveness {
+    private record Heard(Pulse pulse, long at) {}
+
+    private final Loop loop;
+    private final long boot;
+    private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
+    private final AtomicBoolean news = new AtomicBoolean();
+
+    /** Recent pulses by node id. */
+    private volatile @Nullable Pulse[] view = new Pulse[0];
+    private volatile Pulse own;
+    private volatile long viewedAt;
+    private long excusedUntil;
+
+    Liveness(Loop loop, long boot) {
+        this.loop = loop;
+        this.boot = boot;
+        viewedAt = loop.now();
+        excusedUntil = viewedAt;
+        own = new Pulse(boot, true, true, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+    }
+
+    /** The pulse to send to a peer now. A stuck loop is not vouched for. */
+    public byte[] pulse(int to) {
+        long now = loop.platform.nanos();
+        Pulse said = own;
+        boolean moving = now - viewedAt < loop.settings.failureNanos();
+        return new Pulse(boot, said.healthy() && moving, isRecent(heard.get(to), now) || of(to) != null,
+                loop.directory.version(), said.directoryHops(), said.led()).encode();
+    }
+
+    public void heard(Peer from, ByteBuffer bytes) {
+        if (from.keyRank() < loop.directory.keyFloor(from.node())) {
+            loop.counters.rejections().count(from.node(), Rejection.RETIRED_KEY);
+            return;
+        }
+        try {
+            Pulse pulse = Pulse.read(new WireReader(bytes), loop.directory.shardCount());
+            Heard before = heard.put(from.node(), new Heard(pulse, loop.platform.nanos()));
+            if (before == null || before.pulse.healthy() != pulse.healthy()) {
+                alert();
+            }
+        } catch (MalformedException e) {
+            loop.counters.rejections().count(from.node(), Rejection.MALFORMED);
+        }
+    }
+
+    /** The links to a node have closed, so failover need not wait for silence. */
+    public void lost(int node) {
+        if (heard.remove(node) != null) {
+            alert();
+        }
+    }
+
+    private void alert() {
+        news.set(true);
+        loop.platform.wake();
+    }
+
+    boolean takeNews() {
+        return news.get() && news.getAndSet(false);
+    }
+
+    private boolean isRecent(@Nullable Heard last, long now) {
+        return last != null && now - last.at < loop.settings.failureNanos();
+    }
+
+    /** Renews the view, and what this node says of itself. */
+    void look(boolean healthy, BitSet led) {
+        long now = loop.now();
+        if (now - viewedAt > loop.settings.failureNanos() / 2) {
+            // This node was itself paused, so the silence says nothing yet about the others.
+            excusedUntil = now + loop.settings.failureNanos() / 3;
+        }
+        viewedAt = now;
+        @Nullable
+        Pulse[] next = new Pulse[loop.directory.topology().nodes().size() + 1];
+        int hops = led.get(Shards.DIRECTORY + 1) ? 0 : Pulse.UNREACHABLE_HOPS;
+        for (Map.Entry<Integer, Heard> entry : heard.entrySet()) {
+            int node = entry.getKey();
+            Pulse pulse = entry.getValue().pulse;
+            if (isRecent(entry.getValue(), now) || (now - excusedUntil < 0 && of(node) != null)) {
+                next = node < next.length ? next : Arrays.copyOf(next, node + 1);
+                next[node] = pulse;
+                hops = pulse.hearsYou() ? Math.min(hops, pulse.directoryHops() + 1) : hops;
+            }
+        }
+        view = next;
+        own = new Pulse(boot, healthy, true, 0, hops, led);
+    }
+
+    /** A node's recent pulse, this node's own included, or null if it is silent. */
+    @Nullable
+    Pulse of(int node) {
+        @Nullable
+        Pulse[] pulses = view;
+        return node == loop.self() ? own : node < pulses.length ? pulses[node] : null;
+    }
+
+    boolean reachable(int node) {
+        Pulse pulse = of(node);
+        return pulse != null && pulse.hearsYou();
+    }
+
+    boolean healthy(int node) {
+        Pulse pulse = of(node);
+        return pulse != null && pulse.hearsYou() && pulse.healthy();
+    }
+
+    /** The reachable peers whose pulses pass a test, in id order. */
+    List<Integer> peers(Predicate<Pulse> test) {
+        List<Integer> nodes = new ArrayList<>();
+        @Nullable
+        Pulse[] pulses = view;
+        for (int node = 0; node < pulses.length; node++) {
+            Pulse pulse = pulses[node];
+            if (pulse != null && pulse.hearsYou() && test.test(pulse)) {
+                nodes.add(node);
+            }
+        }
+        return nodes;
+    }
+
+    int directoryHops() {
+        return own.directoryHops();
+    }
+}

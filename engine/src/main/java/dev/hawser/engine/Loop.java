@@ -1,0 +1,114 @@
+package dev.hawser.engine;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.Store;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
+final class Loop {
+    private static final int REMEMBERED_ALARMS = 32;
+
+    final Settings settings;
+    final Platform platform;
+    final Directory directory;
+    final Store store;
+    final Counters counters = new Counters();
+
+    private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final ArrayDeque<String> alarms = new ArrayDeque<>();
+    /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
+    private volatile boolean gathering;
+    private long now;
+
+    Loop(Settings settings, Platform platform, Directory directory, Store store) {
+        this.settings = settings;
+        this.platform = platform;
+        this.directory = directory;
+        this.store = store;
+        now = platform.nanos();
+    }
+
+    int self() {
+        return settings.node();
+    }
+
+    Hash cluster() {
+        return directory.cluster();
+    }
+
+    /** The time at the start of this turn. */
+    long now() {
+        return now;
+    }
+
+    void readClock() {
+        now = platform.nanos();
+    }
+
+    /** Hands a task to the loop, from any thread. */
+    void post(Runnable task) {
+        inbox.add(task);
+        if (!gathering) {
+            platform.wake();
+        }
+    }
+
+    /** Runs a task on the loop once the present one has returned, so that a replica is never entered twice. */
+    void later(Runnable task) {
+        deferred.add(task);
+    }
+
+    /** Does work that may wait for the disk on another thread, and brings its result back to the loop. */
+    <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> then) {
+        platform.offload(true, () -> {
+            T result = work.get();
+            post(() -> then.accept(result));
+        });
+    }
+
+    void runPosted(int most) {
+        for (int i = 0; i < most; i++) {
+            Runnable task = inbox.poll();
+            if (task == null) {
+                return;
+            }
+            task.run();
+            runDeferred();
+        }
+    }
+
+    void runDeferred() {
+        for (Runnable task = deferred.poll(); task != null; task = deferred.poll()) {
+            task.run();
+        }
+    }
+
+    /** Says whether arrivals need to wake the loop, and returns whether any are waiting. */
+    boolean rest(boolean gather) {
+        gathering = gather;
+        return !inbox.isEmpty();
+    }
+
+    void alarm(String message) {
+        counters.add(Counters.Kind.ALARMS, 1);
+        if (!alarms.contains(message)) {
+            if (alarms.size() == REMEMBERED_ALARMS) {
+                alarms.removeFirst();
+            }
+            alarms.add(message);
+            platform.alarm(message);
+        }
+    }
+
+    List<String> alarms() {
+        return List.copyOf(alarms);
+    }
+}

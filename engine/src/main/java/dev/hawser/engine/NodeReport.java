@@ -1,0 +1,35 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import java.util.List;
+
+/**
+ * One node's own view of itself, for status and metrics.
+ *
+ * @param boot what a {@code Vouch} for this run of the node must name
+ * @param ready whether every replica here is sure, or is still joining its shard
+ * @param unreachable shard peers that this node and they do not both hear
+ * @param diskTrouble empty if the disk is well
+ * @param alarms the most recent, oldest first
+ */
+public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
+        List<Integer> unreachable, String diskTrouble, List<ReplicaReport> replicas, List<Rejected> rejected,
+        List<String> alarms, long electionsWon) {
+    /**
+     * One replica, the directory's included.
+     *
+     * @param leader the leader that this replica believes to be at work, or 0
+     * @param writable whether this replica leads and takes appends
+     * @param roster the committed one
+     * @param appended entries committed here since this node started: a measure of load
+     * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does
+     */
+    public record ReplicaReport(int shard, int leader, long term, Standing standing, boolean writable, Roster roster,
+            Position committed, long last, long appended, String trouble) {}
+
+    /** How many of one peer's messages were refused for one reason. */
+    public record Rejected(int sender, Rejection reason, long count) {}
+}

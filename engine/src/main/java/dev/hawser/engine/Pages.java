@@ -1,0 +1,149 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.directory.Tenant;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the replies to reads from committed entries. It may wait for the disk, so it never runs on the loop. */
+final class Pages {
+    static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
+            "the token does not name a committed entry of this tenant in this cluster");
+    /** How many neighbours' entries one page of a feed passes over. */
+    private static final int FEED_SCAN_ENTRIES = 50_000;
+
+    private final Loop loop;
+    private final Store store;
+
+    Pages(Loop loop) {
+        this.loop = loop;
+        store = loop.store;
+    }
+
+    /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
+    static void serve(HostedShard shard, ShardSet set, Pending pending, Supplier<@Nullable Reply> build) {
+        Reply reply;
+        try {
+            if (!pending.isStillAllowed()) {
+                return;
+            }
+            reply = build.get();
+        } catch (DamagedException damage) {
+            if (!shard.isDropped()) {
+                set.repairs.found(damage);
+            }
+            reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
+        }
+        if (reply != null) {
+            pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);
+        }
+    }
+
+    /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
+    static Entry entry(Store store, int shard, long index) {
+        Entry entry = index == 0 ? null : store.entry(shard, index);
+        if (entry == null) {
+            throw new DamagedException(shard, 0);
+        }
+        return entry;
+    }
+
+    private Store.Slot slot(int shard, long index) {
+        Store.Slot slot = store.slot(shard, index);
+        if (slot == null) {
+            throw new DamagedException(shard, 0);
+        }
+        return slot;
+    }
+
+    Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token) {
+        Position seen = token == null ? Position.origin(loop.cluster(), shard) : token.position();
+        if (token != null && !names(token, tenant)) {
+            return BAD_TOKEN;
+        }
+        Id128 key = Draft.streamKey(tenant.id(), read.stream());
+        Store.Head head = store.head(shard, key);
+        int step = read.backward() ? -1 : 1;
+        long version = read.backward()
+                ? (read.from() == 0 ? head.version() : Math.min(read.from(), head.version()))
+                : Math.max(1, read.from());
+        List<StoredEvent> events = new ArrayList<>();
+        long bytes = 0;
+        while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
+            long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
+            // Indexes are derived data: what they point at must itself say that it is what was asked for.
+            if (!(entry(store, shard, index).body() instanceof Batch batch && batch.draft().streamKey().equals(key)
+                    && version >= batch.firstVersion() && version <= batch.lastVersion())) {
+                throw new DamagedException(shard, 0);
+            }
+            for (; version >= batch.firstVersion() && version <= batch.lastVersion()
+                    && events.size() < read.limit(); version += step) {
+                events.add(batch.stored(version, index));
+                bytes += 64 + events.getLast().event().data().length;
+            }
+        }
+        String next = token != null && head.index() <= seen.index()
+                ? Objects.requireNonNull(read.token())
+                : new Token(shard, head.index() == 0 ? seen : slot(shard, head.index()).position())
+                        .encode(loop.cluster(), tenant.id());
+        loop.counters.add(Counters.Kind.READS, 1);
+        return new Reply.Page(events, version > head.version() ? 0 : version, head.version(), next, loop.self());
+    }
+
+    private boolean names(Token token, Tenant tenant) {
+        if (token.position().index() == 0) {
+            return token.position().equals(Position.origin(loop.cluster(), token.shard()));
+        }
+        Store.Slot slot = slot(token.shard(), token.position().index());
+        return slot.position().equals(token.position()) && slot.owner() == tenant.id().high();
+    }
+
+    /** With a limit of 0 it stops before the first event, and says that there is more. */
+    Reply.FeedPage feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after) {
+        long committed = shard.committed();
+        long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
+        List<StoredEvent> events = new ArrayList<>();
+        long bytes = 0;
+        long through = after;
+        for (; through < end; through++) {
+            long owner = slot(shard.id, through + 1).owner();
+            if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
+                continue;
+            }
+            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
+                break;
+            }
+            if (entry(store, shard.id, through + 1).body() instanceof Batch batch) {
+                bytes += batch.weight();
+                if (isPartOf(batch.draft(), feed, tenant)) {
+                    for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
+                        events.add(batch.stored(version, through + 1));
+                    }
+                }
+            }
+        }
+        loop.counters.add(Counters.Kind.FEED_PAGES, 1);
+        return new Reply.FeedPage(events, through, through < committed);
+    }
+
+    /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
+    private boolean isPartOf(Draft draft, Request.Feed feed, @Nullable Tenant tenant) {
+        return (tenant == null || draft.tenantId().equals(tenant.id())) && loop.directory.belongs(feed.shard(), draft)
+                && (feed.stream() == null || feed.stream().equals(draft.stream()));
+    }
+}

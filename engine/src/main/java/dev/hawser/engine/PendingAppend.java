@@ -1,0 +1,32 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Position;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An append on its way through the leader. */
+final class PendingAppend extends Pending {
+    final Draft draft;
+    final long expectedVersion;
+    /** The tenant's quota on this shard, or 0. */
+    final long bytesPerSecond;
+    /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
+    final long deadline;
+
+    /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
+    boolean provedFresh;
+    long lastVersion;
+    @Nullable
+    Position position;
+
+    PendingAppend(Loop loop, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply, Draft draft,
+            long expectedVersion, long bytesPerSecond) {
+        super(loop.directory, key, checkedAtVersion, reply);
+        this.draft = draft;
+        this.expectedVersion = expectedVersion;
+        this.bytesPerSecond = bytesPerSecond;
+        deadline = loop.platform.nanos() + 3 * loop.settings.failureNanos();
+    }
+}

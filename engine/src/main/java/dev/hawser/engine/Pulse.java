@@ -1,0 +1,39 @@
+package dev.hawser.engine;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.BitSet;
+
+/**
+ * What a node tells each peer several times a second, on the liveness lane: one message for all shards. It steers
+ * timers and routing, and proves nothing.
+ *
+ * @param healthy whether the sender's loop and disk are moving, and its disk has room
+ * @param hearsYou false when the link works in one direction only
+ * @param directoryHops the sender's distance from the directory's leader
+ * @param led the shards that the sender leads, each at its number plus one
+ */
+record Pulse(long boot, boolean healthy, boolean hearsYou, long directoryVersion, int directoryHops, BitSet led) {
+    static final int UNREACHABLE_HOPS = 32;
+
+    byte[] encode() {
+        WireWriter out = new WireWriter(64).i64(boot).bool(healthy).bool(hearsYou).number(directoryVersion)
+                .u8(directoryHops);
+        int previous = 0;
+        for (int bit = led.nextSetBit(0); bit >= 0; bit = led.nextSetBit(bit + 1)) {
+            out.number(bit - previous);
+            previous = bit;
+        }
+        return out.toBytes();
+    }
+
+    static Pulse read(WireReader in, int shardCount) {
+        Pulse pulse = new Pulse(in.i64(), in.bool(), in.bool(), in.number(), in.u8(), new BitSet(0));
+        for (long bit = 0; in.hasMore();) {
+            bit += in.number();
+            WireReader.require(bit <= shardCount, "no such shard");
+            pulse.led.set((int) bit);
+        }
+        return pulse;
+    }
+}

@@ -1,0 +1,172 @@
+package dev.hawser.engine;
+
+import dev.hawser.consensus.Host;
+import dev.hawser.consensus.Peers;
+import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.Timing;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Membership;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.storage.Store;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
+final class ReplicaHost implements Host, Peers {
+    private static final int HAND_OVERS_PER_TICK = 16;
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final Liveness liveness;
+    private final CatchUp catchUp;
+    private final Timing timing;
+    private final Map<Integer, Vouch> vouches = new HashMap<>();
+    private int handOvers;
+
+    ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.liveness = liveness;
+        this.catchUp = catchUp;
+        timing = new Timing(loop.settings.failureNanos());
+    }
+
+    void tick() {
+        handOvers = 0;
+    }
+
+    void remember(Vouch vouch) {
+        if (!vouch.acceptLoss()) {
+            vouches.put(vouch.node(), vouch);
+        }
+    }
+
+    @Nullable
+    Vouch ownVouch() {
+        return vouches.get(self());
+    }
+
+    @Override
+    public int self() {
+        return loop.self();
+    }
+
+    @Override
+    public Membership membership() {
+        return loop.directory;
+    }
+
+    @Override
+    public Peers peers() {
+        return this;
+    }
+
+    @Override
+    public Timing timing() {
+        return timing;
+    }
+
+    @Override
+    public long now() {
+        return loop.now();
+    }
+
+    @Override
+    public long random() {
+        return loop.platform.random().nextLong();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        flusher.send(node, message);
+    }
+
+    @Override
+    public void seal(Hash statement, Consumer<Seal> then) {
+        flusher.seal(statement, then);
+    }
+
+    @Override
+    public void flushSoon(Replica replica) {
+        flusher.atFlush(replica::flush);
+    }
+
+    @Override
+    public void append(Run run) {
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, run.entries().size());
+        loop.counters.add(Counters.Kind.BYTES_STORED, run.weight());
+        loop.store.append(run);
+    }
+
+    @Override
+    public boolean canAppend() {
+        return loop.store.health() == Store.Health.OK;
+    }
+
+    @Override
+    public void save(int shard, Promise promise) {
+        loop.store.save(shard, promise);
+    }
+
+    @Override
+    public void afterSync(Runnable task) {
+        flusher.afterSync(task);
+    }
+
+    @Override
+    public @Nullable Position storedPosition(int shard, long index) {
+        Store.Slot slot = loop.store.slot(shard, index);
+        return slot == null ? null : slot.position();
+    }
+
+    @Override
+    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
+        catchUp.load(shard, node, from, pastTerm, then);
+    }
+
+    @Override
+    public boolean mayHandOver() {
+        return handOvers++ < HAND_OVERS_PER_TICK;
+    }
+
+    @Override
+    public boolean reachable(int node) {
+        return liveness.reachable(node);
+    }
+
+    @Override
+    public boolean healthy(int node) {
+        return liveness.healthy(node);
+    }
+
+    @Override
+    public boolean leads(int node, int shard) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && pulse.led().get(shard + 1);
+    }
+
+    @Override
+    public long boot(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse == null ? 0 : pulse.boot();
+    }
+
+    @Override
+    public boolean hasRoom(int node) {
+        return loop.platform.hasRoom(node);
+    }
+
+    @Override
+    public boolean vouched(int node, long nonce) {
+        Vouch vouch = vouches.get(node);
+        return vouch != null && vouch.boot() == nonce && boot(node) == nonce;
+    }
+}
