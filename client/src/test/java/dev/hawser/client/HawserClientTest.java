@@ -1,0 +1,103 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HawserClientTest extends ClientFixture {
+    @Test
+    void pagesBothWays() {
+        IntStream.rangeClosed(1, 5).forEach(i -> client.append("t", "s", event("e" + i)));
+        assertEquals(List.of(1L, 2L, 3L, 4L, 5L), versions(ReadOptions.forward().withLimit(2)));
+        assertEquals(List.of(4L, 3L, 2L, 1L), versions(ReadOptions.backward().withFrom(4).withLimit(2)));
+    }
+
+    private List<Long> versions(ReadOptions first) {
+        List<Long> versions = new ArrayList<>();
+        for (ReadOptions options = first; options != null;) {
+            Reply.Page page = client.read("t", "s", options);
+            page.events().forEach(stored -> versions.add(stored.version()));
+            options = options.after(page);
+        }
+        return versions;
+    }
+
+    @Test
+    void manyThreadsLoseNothingAcrossALeaderChange() {
+        try (HawserClient shared = HawserClient.connect(cluster.profile(1, 2), PATIENT.withThreads(3))) {
+            IntStream.range(0, 8000).parallel().mapToObj(i -> {
+                if (i == 500) {
+                    cluster.node(1).kill();
+                    cluster.leader = 3;
+                }
+                return shared.appendAsync("t", "s" + i % 80, event("e" + i));
+            }).toList().forEach(CompletableFuture::join);
+        }
+        IntStream.range(0, 80).forEach(stream -> assertEquals(100, cluster.events("s" + stream).size()));
+    }
+
+    @Test
+    void badRequestsAreRefusedBeforeAnythingIsSent() {
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.append("", "s", event("a")));
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.append("t", "s", -2, event("a")));
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.append("t", "s", List.of()));
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.read("t", "\uD800", ReadOptions.forward()));
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.read("t", "s", ReadOptions.forward().withFrom(Long.MAX_VALUE)));
+        assertFails(ErrorCode.BAD_TOKEN,
+                () -> client.read("t", "s", ReadOptions.forward().withToken("x".repeat(5000))));
+        assertFails(ErrorCode.TOO_LARGE,
+                () -> client.append("t", "s", List.of(Events.binary("Big", new byte[Limits.APPEND_BYTES + 1]))));
+        assertEquals(0, cluster.node(2).connections.get());
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.feed("t", null, 7, 0, 10, Duration.ZERO));
+    }
+
+    @Test
+    void memoryIsBoundedAndComesBack() {
+        cluster.leader = 0;
+        try (HawserClient small = HawserClient.connect(cluster.profile(2), PATIENT.withMemoryBytes(2 << 20))) {
+            CompletableFuture<Reply.Appended> first = small.appendAsync("t", "s", megabyte());
+            assertFails(ErrorCode.OVERLOADED, () -> small.append("t", "s", megabyte()));
+            cluster.leader = 1;
+            first.join();
+            assertEquals(2, small.append("t", "s", megabyte()).version());
+        }
+    }
+
+    private static List<Event> megabyte() {
+        return List.of(Events.binary("Big", new byte[Limits.APPEND_BYTES]));
+    }
+
+    @Test
+    void aLongPollOutlastsTheTimeout() throws InterruptedException {
+        HawserClient hurried = hurried();
+        cluster.script = (node, request) -> request instanceof Request.Routes ? null : MockCluster.SILENCE;
+        CompletableFuture<Reply.FeedPage> poll = hurried.feedAsync("t", null, 0, 0, 10, Duration.ofMinutes(1));
+        await(() -> !cluster.got(Request.Feed.class).isEmpty());
+        assertFails(ErrorCode.UNAVAILABLE, () -> hurried.locate("t"));
+        assertFalse(poll.isDone());
+    }
+
+    @Test
+    void blockingInACallbackIsRefusedInsteadOfHanging() {
+        cluster.leader = 0;
+        CompletableFuture<ShardRange> nested = client.appendAsync("t", "s", event("a"))
+                .thenApply(appended -> client.locate("t"));
+        cluster.leader = 1;
+        assertInstanceOf(IllegalStateException.class, assertThrows(CompletionException.class, nested::join).getCause());
+    }
+}

@@ -1,0 +1,178 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.ClientPort;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.Sockets;
+import dev.hawser.transport.Trust;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** Nodes with real client ports, in front of one shard that is a map. A test decides who leads and what goes wrong. */
+final class MockCluster implements AutoCloseable {
+    static final String KEY = "good-key";
+    /** Returned by a script to leave a request unanswered. */
+    static final Reply SILENCE = new Reply.Result(new byte[]{0});
+
+    /** Overrides a node's answer, or returns null to leave it. */
+    interface Script {
+        Reply answer(int node, Request request);
+    }
+
+    record Seen(int node, Request request) {}
+
+    private final MockAuthority authority = new MockAuthority();
+    private final List<Node> nodes = new ArrayList<>();
+    private final Map<String, List<Event>> streams = new HashMap<>();
+    private final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
+    volatile Script script = (node, request) -> null;
+    volatile int leader = 1;
+    volatile long routesVersion = 1;
+    volatile List<Integer> members = List.of(1, 2, 3);
+    volatile int listedNodes;
+
+    final class Node {
+        final int id = nodes.size() + 1;
+        final EventLoopGroup loop = Sockets.loops("mock-" + id, 1);
+        final AtomicInteger connections = new AtomicInteger();
+        final CountDownLatch thaw = new CountDownLatch(1);
+        final Acceptor acceptor;
+        final String address;
+        volatile long keyFloor;
+        volatile SslContext tls;
+
+        Node() throws IOException {
+            useKey(1);
+            ClientPort port = new ClientPort((request, replyTo) -> {
+                seen.add(new Seen(id, request));
+                Reply reply = script.answer(id, request);
+                if (!SILENCE.equals(reply)) {
+                    replyTo.accept(reply != null ? reply : answer(id, request));
+                }
+            }, 1 << 30, refusal -> {});
+            acceptor = new Acceptor(loop, "clients", "127.0.0.1:0", () -> tls, 100, secured -> {
+                connections.incrementAndGet();
+                port.serve(secured);
+            }, refusal -> {});
+            address = "127.0.0.1:" + acceptor.port();
+        }
+
+        void useKey(long rank) {
+            tls = authority.issue(Identity.Role.NODE, id, rank)
+                    .accepting(new Trust(MockAuthority.CLUSTER, Identity.Role.CLIENT, () -> List.of(authority.root)));
+        }
+
+        /** Stops reading and writing with its sockets left open, as a paused process does. */
+        void freeze() throws InterruptedException {
+            CountDownLatch frozen = new CountDownLatch(1);
+            loop.submit(() -> {
+                frozen.countDown();
+                return thaw.await(1, TimeUnit.MINUTES);
+            });
+            frozen.await();
+        }
+
+        void kill() {
+            acceptor.close();
+        }
+    }
+
+    MockCluster(int size) throws IOException {
+        while (nodes.size() < size) {
+            nodes.add(new Node());
+        }
+        listedNodes = size;
+    }
+
+    Node node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    Profile profile(Integer... seeds) {
+        return new Profile(MockAuthority.CLUSTER, Stream.of(seeds).map(id -> node(id).address).toList(),
+                List.of(authority.root), authority.issue(Identity.Role.CLIENT, 0, 0), KEY, List.of());
+    }
+
+    Reply.Routes routes() {
+        return new Reply.Routes(routesVersion, nodes.stream().limit(listedNodes)
+                .map(node -> new Reply.NodeRoute(node.id, node.address, node.keyFloor)).toList(), List.of(members));
+    }
+
+    /** The nodes that got requests of a type, in order. */
+    List<Integer> got(Class<? extends Request> type) {
+        return seen.stream().filter(each -> type.isInstance(each.request())).map(Seen::node).toList();
+    }
+
+    synchronized List<Event> events(String stream) {
+        return List.copyOf(streams.getOrDefault(stream, List.of()));
+    }
+
+    /** What a healthy node does. */
+    synchronized Reply answer(int node, Request request) {
+        Reply misrouted = new Reply.Failure(ErrorCode.MISROUTED, "not here", leader, routesVersion);
+        if (!request.key().equals(KEY)) {
+            return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
+        } else if (request instanceof Request.Routes) {
+            return routes();
+        } else if (request instanceof Request.Locate) {
+            return new Reply.Located(new ShardRange(0, 1, 1));
+        } else if (request instanceof Request.Append append) {
+            return node == leader ? append(append) : misrouted;
+        } else if (request instanceof Request.Read read) {
+            return members.contains(node) ? page(node, read) : misrouted;
+        } else if (request instanceof Request.Feed feed) {
+            return new Reply.FeedPage(List.of(), feed.after(), false);
+        }
+        return new Reply.Result(new byte[]{(byte) node});
+    }
+
+    private Reply append(Request.Append append) {
+        List<Event> events = streams.computeIfAbsent(append.stream(), name -> new ArrayList<>());
+        int repeat = events.indexOf(append.events().get(0));
+        if (repeat >= 0) {
+            return new Reply.Appended(repeat + 1L, "token", true);
+        }
+        if (append.expectedVersion() >= 0 && append.expectedVersion() != events.size()) {
+            return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "conflict", 0, events.size());
+        }
+        events.addAll(append.events());
+        return new Reply.Appended(events.size(), "token", false);
+    }
+
+    private Reply page(int node, Request.Read read) {
+        List<Event> events = events(read.stream());
+        List<StoredEvent> page = new ArrayList<>();
+        int version = read.from() > 0 ? (int) read.from() : read.backward() ? events.size() : 1;
+        for (; version >= 1 && version <= events.size()
+                && page.size() < read.limit(); version += read.backward() ? -1 : 1) {
+            page.add(new StoredEvent(read.tenant(), read.stream(), version, version, 0, events.get(version - 1)));
+        }
+        return new Reply.Page(page, version > events.size() ? 0 : version, events.size(), "token", node);
+    }
+
+    @Override
+    public void close() {
+        for (Node node : nodes) {
+            node.thaw.countDown();
+            node.kill();
+            node.loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A failure is definite only if nothing was written and nothing can be. */
+class OutcomeTest extends ClientFixture {
+    @Test
+    void aLostReplyIsRetriedWithTheSameIdAndReturnsTheFirstResult() throws InterruptedException {
+        onAppend((node, request) -> {
+            Reply reply = cluster.answer(node, request);
+            return node == 1 ? MockCluster.SILENCE : reply;
+        });
+        CompletableFuture<Reply.Appended> append = client.appendAsync("t", "s", 0, List.of(Events.json("Test", "1")));
+        await(() -> !cluster.events("s").isEmpty());
+        cluster.node(1).kill();
+        cluster.leader = 2;
+        assertEquals(new Reply.Appended(1, "token", true), append.join());
+        assertEquals(1, cluster.events("s").size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 0, OUTCOME_UNKNOWN", "FORBIDDEN, 0, OUTCOME_UNKNOWN",
+            "UNAUTHENTICATED, 0, OUTCOME_UNKNOWN",
+            "DISK_FULL, 0, OUTCOME_UNKNOWN", "UNAVAILABLE, 0, OUTCOME_UNKNOWN", "VERSION_CONFLICT, 4, OUTCOME_UNKNOWN",
+            "VERSION_CONFLICT, 6, VERSION_CONFLICT", "ID_CONFLICT, 0, ID_CONFLICT"})
+    void afterAnUnknownAttemptOnlyProofMakesAFailureDefinite(ErrorCode later, long version, ErrorCode reported) {
+        AtomicBoolean first = new AtomicBoolean(true);
+        onAppend((node, request) -> first.getAndSet(false)
+                ? refusal(ErrorCode.OUTCOME_UNKNOWN)
+                : new Reply.Failure(later, "later", 0, version));
+        assertFails(reported, () -> hurried().append("t", "s", 5, event("a")));
+    }
+
+    @Test
+    void aRefusalElsewhereIsNotDefiniteWhileASilentNodeHasTheAppend() {
+        onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : refusal(ErrorCode.OVERLOADED));
+        hurried();
+        assertThrows(OutcomeUnknownException.class, () -> client.append("t", "s", event("a")));
+    }
+
+    @Test
+    void anAppendThatWasNeverSentFailsDefinitely() {
+        HawserClient hurried = hurried();
+        cluster.script = (node, request) -> MockCluster.SILENCE;
+        assertFails(ErrorCode.UNAVAILABLE, () -> hurried.append("unlocated", "s", event("a")));
+        assertEquals(List.of(), cluster.got(Request.Append.class));
+    }
+
+    @Test
+    void aClusterThatIsNotRunningIsNamedAsTheCause() {
+        cluster.node(2).kill();
+        String message = assertFails(ErrorCode.UNAVAILABLE, () -> client.append("t", "s", event("a"))).getMessage();
+        assertTrue(message.contains("no seed node answers") && message.contains(cluster.node(2).address), message);
+    }
+
+    @Test
+    void overloadIsReportedWithoutARetry() {
+        onAppend((node, request) -> refusal(ErrorCode.OVERLOADED));
+        hurried();
+        assertFails(ErrorCode.OVERLOADED, () -> client.append("t", "s", event("a")));
+        assertEquals(List.of(1), cluster.got(Request.Append.class));
+    }
+
+    @Test
+    void aConflictCarriesTheCurrentVersion() {
+        client.append("t", "s", 0, event("a"));
+        assertEquals(1, assertThrows(VersionConflictException.class, () -> client.append("t", "s", 0, event("b")))
+                .currentVersion());
+    }
+
+    @Test
+    void anUnansweredReadIsUnavailableNotUnknown() {
+        HawserClient hurried = hurried();
+        cluster.script = (node, request) -> MockCluster.SILENCE;
+        assertFails(ErrorCode.UNAVAILABLE, () -> hurried.read("t", "s", ReadOptions.forward()));
+    }
+
+    @Test
+    void anOperationThatMayHaveRunIsNotSentAgain() throws InterruptedException {
+        cluster.script = (node, request) -> request instanceof Request.Call ? MockCluster.SILENCE : null;
+        CompletableFuture<byte[]> call = client.callAsync(0, "order", new byte[0]);
+        await(() -> !cluster.got(Request.Call.class).isEmpty());
+        cluster.node(cluster.got(Request.Call.class).get(0)).kill();
+        assertInstanceOf(OutcomeUnknownException.class, assertThrows(CompletionException.class, call::join).getCause());
+        assertEquals(1, cluster.got(Request.Call.class).size());
+    }
+
+    @Test
+    void closingEndsEveryCallWithWhatIsKnown() throws InterruptedException {
+        onAppend((node, request) -> MockCluster.SILENCE);
+        CompletableFuture<Reply.Appended> sent = client.appendAsync("t", "s", event("a"));
+        await(() -> !cluster.got(Request.Append.class).isEmpty());
+        client.close();
+        assertInstanceOf(OutcomeUnknownException.class, assertThrows(CompletionException.class, sent::join).getCause());
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.append("t", "s", event("b")));
+    }
+}

@@ -1,0 +1,178 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import io.netty.handler.ssl.SslContext;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest extends ClientFixture {
+    @Test
+    void locatesOnceAndDialsOnlyTheNodesItNeeds() {
+        List<CompletableFuture<Reply.Appended>> appends = IntStream.range(0, 500)
+                .mapToObj(i -> client.appendAsync("t", "s", event("e" + i))).toList();
+        appends.forEach(CompletableFuture::join);
+        assertEquals(500, cluster.events("s").size());
+        assertEquals(1, Collections.frequency(cluster.got(Request.Locate.class), 2));
+        assertEquals(1, cluster.node(2).connections.get());
+        assertEquals(0, cluster.node(4).connections.get());
+    }
+
+    @Test
+    void followsAHintAndRemembersIt() {
+        cluster.leader = 3;
+        hurried();
+        client.append("t", "s", event("a"));
+        int before = cluster.got(Request.Append.class).size();
+        client.append("t", "s", event("b"));
+        assertEquals(3, cluster.got(Request.Append.class).get(before));
+    }
+
+    @Test
+    void followsAShardToANodeThatItsRoutesLack() {
+        cluster.listedNodes = 3;
+        client.append("t", "s", event("a"));
+        cluster.listedNodes = 4;
+        cluster.members = List.of(4);
+        cluster.leader = 4;
+        cluster.routesVersion = 2;
+        assertEquals(2, client.append("t", "s", event("b")).version());
+        assertEquals(4, client.read("t", "s", ReadOptions.forward()).servedBy());
+    }
+
+    @Test
+    void leavesAKilledLeader() {
+        client.append("t", "s", event("a"));
+        cluster.node(1).kill();
+        cluster.leader = 3;
+        assertEquals(2, client.append("t", "s", event("b")).version());
+    }
+
+    @Test
+    void leavesAFrozenLeaderAndReturnsWhenItWakes() throws InterruptedException {
+        client.append("t", "s", event("a"));
+        cluster.node(1).freeze();
+        cluster.leader = 2;
+        assertEquals(2, client.append("t", "s", event("b")).version());
+        assertNotEquals(1, client.read("t", "s", ReadOptions.forward()).servedBy());
+        cluster.leader = 1;
+        cluster.node(1).thaw.countDown();
+        assertEquals(3, client.append("t", "s", event("c")).version());
+    }
+
+    @Test
+    void leavesANodeThatFreezesBeforeTheHandshake() throws InterruptedException {
+        cluster.node(1).freeze();
+        cluster.leader = 2;
+        try (HawserClient fresh = HawserClient.connect(cluster.profile(1, 2), PATIENT)) {
+            assertFalse(fresh.append("t", "s", event("a")).duplicate());
+        }
+    }
+
+    @Test
+    void leavesANodeThatAnswersOnlyPings() {
+        onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : null);
+        cluster.leader = 2;
+        assertEquals(1, client.append("t", "s", event("a")).version());
+    }
+
+    @Test
+    void neverRepeatsARequestToANodeThatStillHasIt() throws InterruptedException {
+        onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : null);
+        hurried();
+        client.appendAsync("t", "s", event("a"));
+        await(() -> cluster.got(Request.Append.class).size() >= 3);
+        assertEquals(1, Collections.frequency(cluster.got(Request.Append.class), 1));
+    }
+
+    @Test
+    void oneAppendLooksForTheLeaderWhileTheRestWait() throws InterruptedException {
+        Set<String> ids = ConcurrentHashMap.newKeySet();
+        onAppend((node, request) -> {
+            ids.add(((Request.Append) request).events().get(0).id());
+            return null;
+        });
+        cluster.leader = 0;
+        client.appendAsync("t", "s", event("scout"));
+        await(() -> cluster.got(Request.Append.class).size() > 4);
+        List<CompletableFuture<Reply.Appended>> waiting = IntStream.range(0, 100)
+                .mapToObj(i -> client.appendAsync("t", "s", event("e" + i))).toList();
+        int before = cluster.got(Request.Append.class).size();
+        await(() -> cluster.got(Request.Append.class).size() > before + 3);
+        assertEquals(Set.of("scout"), ids);
+        cluster.leader = 2;
+        waiting.forEach(CompletableFuture::join);
+        assertEquals(101, cluster.events("s").size());
+    }
+
+    @Test
+    void anotherAppendTakesOverTheSearchWhenTheFirstRunsOutOfTime() throws InterruptedException {
+        cluster.leader = 0;
+        CompletableFuture<Reply.Appended> first = hurried().appendAsync("t", "s", event("a"));
+        await(() -> cluster.got(Request.Append.class).size() > 3 || first.isDone());
+        CompletableFuture<Reply.Appended> second = client.appendAsync("t", "s", event("b"));
+        await(first::isCompletedExceptionally);
+        cluster.leader = 3;
+        int version = (int) second.join().version();
+        assertEquals("b", cluster.events("s").get(version - 1).id());
+    }
+
+    @Test
+    void aReadMovesOnFromReplicasThatAreBehindUnlessItIsPinned() {
+        cluster.script = (node,
+                request) -> request instanceof Request.Read && node != 3 ? refusal(ErrorCode.BEHIND) : null;
+        ReadOptions options = ReadOptions.forward().withToken("token");
+        for (int i = 0; i < 10; i++) {
+            assertEquals(3, client.read("t", "s", options).servedBy());
+        }
+        assertFails(ErrorCode.BEHIND, () -> client.atNode(1).read("t", "s", options));
+        cluster.script = (node, request) -> null;
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.atNode(4).read("t", "s", options));
+        assertFails(ErrorCode.BAD_REQUEST, () -> client.atNode(9).read("t", "s", options));
+        cluster.node(1).kill();
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.atNode(1).read("t", "s", options));
+    }
+
+    @Test
+    void refusesANodeWhoseKeyIsRetired() {
+        client.append("t", "s", event("a"));
+        cluster.node(1).keyFloor = 2;
+        cluster.routesVersion = 2;
+        client.atNode(2).routes();
+        assertTrue(assertFails(ErrorCode.UNAVAILABLE, () -> client.call(1, "status", new byte[0])).getMessage()
+                .contains("retired key"));
+        assertEquals(List.of(), cluster.got(Request.Call.class));
+        try (HawserClient enrolling = HawserClient.connect(cluster.profile(1), PATIENT.withRetiredKeysAccepted())) {
+            assertArrayEquals(new byte[]{1}, enrolling.call(1, "enrol", new byte[0]));
+        }
+        cluster.node(1).useKey(2);
+        assertEquals(2, client.append("t", "s", event("b")).version());
+    }
+
+    @Test
+    void oneCredentialsLookupsDoNotServeAnother() {
+        Profile profile = cluster.profile();
+        SslContext tls = profile.tls();
+        try (HawserClient forwarder = HawserClient.forwarding(profile.cluster(), () -> tls,
+                PATIENT.withRoutes(cluster::routes))) {
+            assertEquals(new Reply.Appended(1, "token", false),
+                    forwarder.send(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a"))).join());
+            int appends = cluster.got(Request.Append.class).size();
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> forwarder.withKey("other").append("t", "s", event("b")));
+            assertEquals(appends, cluster.got(Request.Append.class).size());
+            assertEquals(List.of(), cluster.got(Request.Routes.class));
+        }
+    }
+}
