@@ -37,9 +37,8 @@ final class Campaign {
             return;
         }
         votes.put(vote.seal().node(), vote);
-        // The candidate's own vote must be among them: it is what seats this incarnation.
         List<Vote> electing = replica.quorum().electing(votes.values(), host.peers());
-        if (electing == null || !votes.containsKey(host.self())) {
+        if (electing == null) {
             return;
         }
         TermProof proof = new TermProof(ballot, electing);

@@ -171,10 +171,13 @@ final class Leader implements Role {
     }
 
     private void becomeReady() {
-        if (!ready && chain.committed().term() == replica.term() && replica.voice().standing() == Standing.SURE) {
-            ready = true;
+        if (!ready && chain.committed().term() == replica.term()) {
+            // A leader that a sure majority elected while it was itself unsure has yet to seat itself.
             reviewRoster();
-            replica.observer.changed();
+            if (replica.voice().standing() == Standing.SURE) {
+                ready = true;
+                replica.observer.changed();
+            }
         }
     }
 

@@ -83,6 +83,9 @@ final class RosterPlanner {
         if (feeder != null && voice != null && voice.standing() != Standing.SURE && feeder.isNear()) {
             nonce = voice.nonce();
         }
+        if (node == replica.host.self()) {
+            nonce = replica.voice().nonce();
+        }
         return new Roster.Member(node, nonce, mayStep ? Math.max(floor, membership.keyFloor(node)) : floor);
     }
 
