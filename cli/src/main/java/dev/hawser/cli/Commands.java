@@ -1,5 +1,23 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.admin.Audit;
+import dev.hawser.cli.admin.CredentialCreate;
+import dev.hawser.cli.admin.CredentialList;
+import dev.hawser.cli.admin.CredentialRevoke;
+import dev.hawser.cli.admin.KeysEnrol;
+import dev.hawser.cli.admin.KeysRevoke;
+import dev.hawser.cli.admin.KeysRotate;
+import dev.hawser.cli.admin.NodeDrain;
+import dev.hawser.cli.admin.NodeRemove;
+import dev.hawser.cli.admin.NodeRestore;
+import dev.hawser.cli.admin.NodeSafeToStop;
+import dev.hawser.cli.admin.NodeVouch;
+import dev.hawser.cli.admin.ShardsMove;
+import dev.hawser.cli.admin.ShardsRebalance;
+import dev.hawser.cli.admin.StatusCommand;
+import dev.hawser.cli.admin.TenantCreate;
+import dev.hawser.cli.admin.TenantList;
+import dev.hawser.cli.admin.TenantQuota;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +48,24 @@ final class Commands {
         // Events
 
         // Administration
+        routes.add(new Route("status", StatusCommand.class));
+        routes.add(new Route("tenant create", TenantCreate.class));
+        routes.add(new Route("tenant list", TenantList.class));
+        routes.add(new Route("tenant quota", TenantQuota.class));
+        routes.add(new Route("credential create", CredentialCreate.class));
+        routes.add(new Route("credential revoke", CredentialRevoke.class));
+        routes.add(new Route("credential list", CredentialList.class));
+        routes.add(new Route("node drain", NodeDrain.class));
+        routes.add(new Route("node remove", NodeRemove.class));
+        routes.add(new Route("node restore", NodeRestore.class));
+        routes.add(new Route("node vouch", NodeVouch.class));
+        routes.add(new Route("node safe-to-stop", NodeSafeToStop.class));
+        routes.add(new Route("keys rotate", KeysRotate.class));
+        routes.add(new Route("keys revoke", KeysRevoke.class));
+        routes.add(new Route("keys enrol", KeysEnrol.class));
+        routes.add(new Route("shards move", ShardsMove.class));
+        routes.add(new Route("shards rebalance", ShardsRebalance.class));
+        routes.add(new Route("audit", Audit.class));
 
         // Proofs
 

@@ -27,6 +27,10 @@ final class Accounts {
         credentials.put(Credential.of(genesis.adminKeyHash(), Access.ADMIN, Set.of(), "admin"));
     }
 
+    int nextShard() {
+        return nextShard;
+    }
+
     /** The changes of one order, which nobody sees until {@link #commit()}. */
     final class Edit {
         private final Map<String, Tenant> newTenants = new LinkedHashMap<>();

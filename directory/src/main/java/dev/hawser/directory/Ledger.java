@@ -57,7 +57,7 @@ final class Ledger {
             Order order = openIfValid(signed);
             if (order != null && outcomes.get(order.id()) == null) {
                 outcomes.put(new Outcome(order.id(), index, order.actor(), order.timeMillis(), signed.authority(),
-                        order.summary(), carryOut(order, signed.authority(), index)));
+                        order.summary(), accounts.nextShard(), carryOut(order, signed.authority(), index)));
             }
         } else if (wants(record, proofs, index - 1)) {
             TopologyEdit edit = new TopologyEdit(topology, index);

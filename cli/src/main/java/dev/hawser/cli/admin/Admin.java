@@ -1,0 +1,236 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.ShardRange;
+import dev.hawser.cli.CliException;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.Access;
+import dev.hawser.directory.BearerKey;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.Credential;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Order;
+import dev.hawser.directory.Outcome;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.AdminClient;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.DirectoryView;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Id128;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's session with a cluster: it reads the status, and signs and submits orders. Not thread-safe. */
+public final class Admin implements AutoCloseable {
+    /** A tenant to create, with how many shards it has and its quota in bytes a second, or 0 for none. */
+    public record TenantSpec(String name, int width, long bytesPerSecond) {}
+
+    /** A tenant that now exists, with a key that reads and writes it. */
+    public record NewTenant(String tenant, ShardRange shards, String key) {}
+
+    /** A new credential: its name in listings, and its key, which is stored nowhere else. */
+    public record NewCredential(String id, String key) {}
+
+    /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
+    private static final int TENANTS_PER_ORDER = 1000;
+    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Profile profile;
+    private final HawserClient client;
+    private final AdminClient calls;
+    private @Nullable DirectoryView known;
+
+    private Admin(Profile profile) {
+        this.profile = profile;
+        client = HawserClient.connect(profile);
+        calls = new AdminClient(client);
+    }
+
+    public static Admin connect(Path profile) throws IOException {
+        return connect(Profile.load(profile));
+    }
+
+    public static Admin connect(Profile profile) {
+        return new Admin(profile);
+    }
+
+    /** Asks every node for its report. */
+    public ClusterStatus status() {
+        ClusterStatus status = await(known == null ? calls.status() : calls.statusAfter(known));
+        known = status.directory();
+        return status;
+    }
+
+    /** The latest directory that can be had without a quorum. */
+    public DirectoryView directory() {
+        DirectoryView view = await(calls.directory());
+        if (known == null || view.version() >= known.version()) {
+            known = view;
+        }
+        return known;
+    }
+
+    /** Creates tenants, a thousand to an order. {@code created} gets each thousand once it has committed. */
+    public void createTenants(List<TenantSpec> tenants, Consumer<List<NewTenant>> created) throws InterruptedException {
+        for (int from = 0; from < tenants.size(); from += TENANTS_PER_ORDER) {
+            List<TenantSpec> batch = tenants.subList(from, Math.min(tenants.size(), from + TENANTS_PER_ORDER));
+            List<BearerKey> keys = batch.stream().map(_ -> BearerKey.generate(RANDOM)).toList();
+            List<Change> changes = new ArrayList<>();
+            for (int i = 0; i < batch.size(); i++) {
+                TenantSpec tenant = batch.get(i);
+                changes.add(new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(),
+                        tenant.bytesPerSecond()));
+                changes.add(new Change.IssueCredential(
+                        Credential.of(keys.get(i).hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
+            }
+            Outcome outcome = carryOut(changes);
+            int shardCount = topology().shardCount();
+            int first = outcome.firstShard();
+            List<NewTenant> made = new ArrayList<>();
+            for (int i = 0; i < batch.size(); i++) {
+                ShardRange shards = new ShardRange(first, batch.get(i).width(), shardCount);
+                made.add(new NewTenant(batch.get(i).name(), shards, keys.get(i).text(outcome.index())));
+                first = (first + shards.width()) % shardCount;
+            }
+            created.accept(made);
+        }
+    }
+
+    public List<NewTenant> createTenants(List<TenantSpec> tenants) throws InterruptedException {
+        List<NewTenant> created = new ArrayList<>();
+        createTenants(tenants, created::addAll);
+        return created;
+    }
+
+    /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */
+    public NewCredential createCredential(Access access, List<String> tenants, String label)
+            throws InterruptedException {
+        BearerKey key = BearerKey.generate(RANDOM);
+        Credential credential = Credential.of(key.hash(), access, tenants, label);
+        return new NewCredential(credential.name(), key.text(order(List.of(new Change.IssueCredential(credential)))));
+    }
+
+    /** Signs the changes, sends them until their outcome is known, and returns the order's directory index. */
+    public long order(List<? extends Change> changes) throws InterruptedException {
+        return carryOut(changes).index();
+    }
+
+    private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
+        Authority authority = authority();
+        Order order = new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
+        Outcome outcome = submit(order.sign(cluster(), authority.epoch(), authority.signingKey()));
+        if (outcome.refusal() != null) {
+            throw CliException.failed(outcome.refusal());
+        }
+        return outcome;
+    }
+
+    private Outcome submit(byte[] record) throws InterruptedException {
+        Deadline deadline = new Deadline(ORDER_PATIENCE);
+        boolean maybeCommitted = false;
+        do {
+            try {
+                return calls.order(record);
+            } catch (HawserException failure) {
+                maybeCommitted |= failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+                if (!maybeCommitted) {
+                    throw CliException.of(failure.code(), failure.code() == ErrorCode.FORBIDDEN
+                            ? failure.failure().message()
+                            : "the directory took no order, and `hawser status` says why: " + failure.getMessage());
+                }
+            }
+        } while (deadline.pause());
+        throw CliException.unknown("the order may or may not have been committed; `hawser audit` will show which");
+    }
+
+    /** Waits briefly until every node that answers has applied an order, and returns those that have not. */
+    public Set<Integer> awaitSpread(long index) throws InterruptedException {
+        Set<Integer> behind = new TreeSet<>(directory().topology().members().stream().map(NodeEntry::id).toList());
+        Deadline deadline = new Deadline(Duration.ofSeconds(3));
+        Map<Integer, Long> versions;
+        do {
+            versions = await(calls.versions(behind)).given();
+            versions.forEach((node, version) -> behind.removeIf(each -> each.equals(node) && version >= index));
+        } while (!Collections.disjoint(behind, versions.keySet()) && deadline.pause());
+        return behind;
+    }
+
+    /** The newest authority of the cluster whose secrets the profile holds. */
+    Authority authority() {
+        if (profile.authorities().isEmpty()) {
+            throw CliException.failed("this profile holds no authority key; use the cluster's admin.profile");
+        }
+        Topology topology = topology();
+        return profile.authorities().reversed().stream().map(Authority::of)
+                .filter(held -> held.epoch() >= topology.authorityFloor() && isPublished(held, topology)).findFirst()
+                .orElseThrow(() -> CliException.failed("this profile's authority has been retired; use the admin"
+                        + " profile that `hawser keys rotate --authority` rewrote"));
+    }
+
+    /** As last seen. */
+    private Topology topology() {
+        return (known == null ? directory() : known).topology();
+    }
+
+    private static boolean isPublished(Authority authority, Topology topology) {
+        return authority.epoch() < topology.authorities().size()
+                && topology.authorities().get(authority.epoch()).key().equals(authority.signingKey().publicKey());
+    }
+
+    Hash cluster() {
+        return Hash.parse(profile.cluster());
+    }
+
+    Profile profile() {
+        return profile;
+    }
+
+    /** A client under the profile's own credential. */
+    public HawserClient client() {
+        return client;
+    }
+
+    AdminClient calls() {
+        return calls;
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof HawserException failure) {
+                // Only reads are awaited, and a read that fails has changed nothing.
+                throw CliException.of(
+                        failure.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : failure.code(),
+                        failure.failure().message());
+            }
+            throw e;
+        }
+    }
+
+    private static String actor() {
+        return Objects.requireNonNullElse(System.getenv("HAWSER_ACTOR"), System.getProperty("user.name", "unknown"));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,72 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.Json;
+import dev.hawser.cli.Terminal;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.Names;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A command that works on the profile's cluster as its operator. */
+abstract class AdminCommand extends HawserCommand {
+    protected abstract void run(Admin admin) throws Exception;
+
+    @Override
+    protected final void run() throws Exception {
+        checkUsage();
+        try (Admin admin = Admin.connect(adminProfile())) {
+            run(admin);
+        }
+    }
+
+    protected Path adminProfile() {
+        return profilePath();
+    }
+
+    /** Refuses bad usage, before anything is dialled. */
+    protected void checkUsage() {}
+
+    static void requireUsage(boolean condition, String problem) {
+        if (!condition) {
+            throw CliException.usage(problem);
+        }
+    }
+
+    /** Refuses a node that does not exist or has been removed. */
+    static NodeEntry member(Topology topology, int node) {
+        if (!topology.hasNode(node)) {
+            throw CliException.failed("there is no node " + node + "; ids go from 1 to " + topology.nodes().size());
+        }
+        if (topology.node(node).removed()) {
+            throw CliException.failed("node " + node + " has been removed");
+        }
+        return topology.node(node);
+    }
+
+    /** Refuses to cut nodes off if some shard depends on them. */
+    static void requireSpare(ClusterStatus status, Set<Integer> nodes, String otherwise) {
+        List<Integer> needing = status.shardsNeeding(nodes);
+        if (!needing.isEmpty()) {
+            throw CliException.failed(withoutMajority(status, nodes, needing) + ". " + otherwise);
+        }
+    }
+
+    static String withoutMajority(ClusterStatus status, Set<Integer> nodes, List<Integer> needing) {
+        Set<Integer> awaited = new TreeSet<>();
+        needing.stream().map(status::shard).forEach(shard -> shard.electorates().stream().flatMap(List::stream)
+                .filter(node -> !nodes.contains(node) && !shard.isSure(node)).forEach(awaited::add));
+        return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no sure majority"
+                + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")");
+    }
+
+    /** Prints one of many results. */
+    final void printRow(Object value, String text) {
+        terminal().printBuffered(json() ? Json.write(value) : Terminal.printable(text));
+    }
+}

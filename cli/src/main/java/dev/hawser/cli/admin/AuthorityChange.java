@@ -1,0 +1,73 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.AuthorityKey;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.transport.Der;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Replaces the authority in the admin profile and in the directory. The new secret is on disk before any node hears of
+ * it, and an old one leaves the profile only once the directory has retired it, so no interruption loses the cluster.
+ */
+final class AuthorityChange {
+    private AuthorityChange() {}
+
+    /** Publishes the next authority, unless one is published already and the old has yet to retire. */
+    static void begin(Path file) throws IOException, InterruptedException {
+        try (Admin admin = Admin.connect(file)) {
+            Topology topology = admin.directory().topology();
+            Authority current = admin.authority();
+            int newest = topology.authorities().size() - 1;
+            if (current.epoch() < newest) {
+                throw CliException.failed("authority " + newest + " was published from another copy of the admin"
+                        + " profile; finish the rotation with that copy");
+            }
+            // A profile that still holds an older secret belongs to a rotation that was interrupted near its end.
+            if (topology.authorityFloor() < newest || held(admin.profile()).anyMatch(old -> old.epoch() < newest)) {
+                return;
+            }
+            Authority next = unpublished(admin.profile(), current, file);
+            admin.awaitSpread(admin.order(List.of(new Change.PublishAuthority(
+                    AuthorityKey.next(admin.cluster(), current.signingKey(), next.epoch(),
+                            next.signingKey().publicKey(),
+                            Der.bytes(next.ca()), Der.bytes(next.crossChain().getFirst()))))));
+        }
+    }
+
+    /** The successor that an interrupted run saved, or else a new one, which is saved now. */
+    private static Authority unpublished(Profile profile, Authority current, Path file) throws IOException {
+        Optional<Authority> saved = held(profile).filter(each -> each.epoch() == current.epoch() + 1).findFirst();
+        if (saved.isPresent()) {
+            return saved.get();
+        }
+        Authority next = current.next();
+        new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
+                List.of(current.secret(), next.secret())).save(file.toRealPath());
+        return next;
+    }
+
+    /** Once the old authority has retired, leaves only the new one's secret and root in the profile. */
+    static void finish(Admin admin, Path file) throws IOException {
+        Topology topology = admin.directory().topology();
+        Authority authority = admin.authority();
+        Profile profile = admin.profile();
+        if (topology.authorityFloor() == authority.epoch()) {
+            new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
+                    authority.issueClient(admin.cluster()), profile.key(),
+                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList())
+                    .save(file.toRealPath());
+        }
+    }
+
+    private static Stream<Authority> held(Profile profile) {
+        return profile.authorities().stream().map(Authority::of);
+    }
+}

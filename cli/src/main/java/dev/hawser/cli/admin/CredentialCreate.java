@@ -1,0 +1,73 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.Limits;
+import dev.hawser.directory.Access;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code credential create}. */
+@Command(description = "Create a key for one tenant, for several, or for a service that acts for all. It is shown only once.")
+public final class CredentialCreate extends AdminCommand {
+    record Created(String id, String key, String access, List<String> tenants) {}
+
+    @Parameters(paramLabel = "TENANT", description = "The tenants that it reaches.")
+    private List<String> named = new ArrayList<>();
+
+    @Option(names = "--tenant", paramLabel = "TENANT", description = "The same as naming TENANT.")
+    private List<String> flagged = new ArrayList<>();
+
+    @Option(names = "--all-tenants", description = "Reach every tenant, present and future.")
+    private boolean all;
+
+    @Option(names = "--read", description = "Allow reading. With neither this nor --write, both are allowed.")
+    private boolean read;
+
+    @Option(names = "--write", description = "Allow appending.")
+    private boolean write;
+
+    @Option(names = "--admin", description = "Reach every tenant and the cluster's status. Orders also take the admin profile's authority key.")
+    private boolean operator;
+
+    @Option(names = "--label", paramLabel = "TEXT", description = "A note for `credential list`.")
+    private String label = "";
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Write a profile that uses the key, ready to hand out.")
+    private @Nullable Path out;
+
+    private List<String> tenants() {
+        return Stream.concat(named.stream(), flagged.stream()).distinct().sorted().toList();
+    }
+
+    @Override
+    protected void checkUsage() {
+        requireUsage(tenants().isEmpty() == (all || operator), "either name tenants, or give --all-tenants or --admin");
+        requireUsage(!operator || read == write, "an --admin credential both reads and writes");
+        String problem = label.isEmpty() ? null : Limits.nameProblem("label", label);
+        requireUsage(problem == null, String.valueOf(problem));
+        if (out != null) {
+            requireUsage(!Files.exists(out), out + " already exists; choose another name");
+            Path folder = out.toAbsolutePath().getParent();
+            requireUsage(folder != null && Files.isDirectory(folder) && Files.isWritable(folder),
+                    "cannot write in " + folder);
+        }
+    }
+
+    @Override
+    protected void run(Admin admin) throws IOException, InterruptedException {
+        Access access = operator ? Access.ADMIN : read == write ? Access.READ_WRITE : read ? Access.READ : Access.WRITE;
+        Admin.NewCredential created = admin.createCredential(access, tenants(), label);
+        if (out != null) {
+            admin.profile().withKey(created.key()).save(out);
+        }
+        printRow(new Created(created.id(), created.key(), CredentialList.name(access), tenants()),
+                "Created credential " + created.id() + (out == null ? ". Its key: " + created.key() : " in " + out));
+    }
+}

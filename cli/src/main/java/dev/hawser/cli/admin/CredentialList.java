@@ -1,0 +1,35 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.directory.Access;
+import dev.hawser.directory.Credential;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code credential list}. */
+@Command(description = "List the credentials, one to a line. Their keys are not stored.")
+public final class CredentialList extends AdminCommand {
+    record Listed(String id, String access, boolean allTenants, List<String> tenants, String label) {}
+
+    @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Only those that reach this tenant.")
+    private @Nullable String tenant;
+
+    static String name(Access access) {
+        return access.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    protected void run(Admin admin) {
+        for (Credential each : admin.calls().credentials(admin.directory().servedBy())) {
+            List<String> tenants = each.tenants().stream().sorted().toList();
+            if (tenant == null || tenants.isEmpty() || tenants.contains(tenant)) {
+                printRow(new Listed(each.name(), name(each.access()), tenants.isEmpty(), tenants, each.label()),
+                        "%s  %-10s  %s%s".formatted(each.name(), name(each.access()),
+                                tenants.isEmpty() ? "(all tenants)" : String.join(", ", tenants),
+                                each.label().isEmpty() ? "" : "  # " + each.label()));
+            }
+        }
+    }
+}

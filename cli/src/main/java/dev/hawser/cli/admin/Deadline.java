@@ -1,0 +1,26 @@
+package dev.hawser.cli.admin;
+
+import java.time.Duration;
+
+/** Paces a loop that waits for something: it looks often at first, and less often the longer it takes. */
+final class Deadline {
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+    private final long startedAt = System.nanoTime();
+    private final Duration limit;
+
+    Deadline(Duration limit) {
+        this.limit = limit;
+    }
+
+    /** Sleeps a little and returns true, or returns false if the time is up. */
+    boolean pause() throws InterruptedException {
+        Duration spent = Duration.ofNanos(System.nanoTime() - startedAt);
+        if (spent.compareTo(limit) >= 0) {
+            return false;
+        }
+        Thread.sleep(Math.clamp(spent.toMillis() / 5, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
+        return true;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.client.ClientOptions;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.AdminClient;
+import dev.hawser.node.admin.NodeStatus;
+import dev.hawser.node.pki.PublicKeys;
+import dev.hawser.transport.Der;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keys enrol}. */
+@Command(description = "Give a new key straight to a running node that has only a retired one. It needs no quorum. The retired key is all that identifies the node, so be sure that its address is still your machine's.")
+public final class KeysEnrol extends AdminCommand {
+    record Enrolled(int node, int keyEpoch) {}
+
+    @Option(names = "--node", paramLabel = "N", required = true, description = "The node.")
+    private int node;
+
+    @Override
+    protected void run(Admin admin) {
+        Topology topology = admin.directory().topology();
+        NodeEntry entry = member(topology, node);
+        Profile profile = admin.profile();
+        // The node may be under any earlier authority, so for this one exchange all of them are trusted.
+        Profile lenient = new Profile(profile.cluster(), profile.seeds(),
+                topology.authorities().stream().map(each -> Der.certificate(each.certificate())).toList(),
+                profile.certificate(), profile.key(), List.of());
+        Reply.Routes routes = topology.routes(0);
+        try (HawserClient client = HawserClient.connect(lenient,
+                ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
+            PublicKeys next = PublicKeys.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
+            NodeStatus report = Admin.await(new AdminClient(client).reports(List.of(node))).given().get(node);
+            IssuedKey issued = Rotation.issue(admin, admin.authority(), entry, report == null ? 0 : report.keyRank(),
+                    next);
+            client.call(node, "install-keys", issued.encode());
+            int epoch = KeyRank.epoch(issued.rank());
+            print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.cli.CliException;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.Names;
+import dev.hawser.node.admin.NodeStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keys revoke}. */
+@Command(description = "Retire stolen keys at once, without waiting for their nodes. A node left with no valid key is cut off until `keys enrol`.")
+public final class KeysRevoke extends AdminCommand {
+    record Revoked(Set<Integer> cutOff, Set<Integer> unconfirmed) {}
+
+    @Option(names = "--node", paramLabel = "N", description = "Every key that this node has or was offered.")
+    private @Nullable Integer node;
+
+    @Option(names = "--authority", description = "The old authority of an unfinished `keys rotate --authority`, with every key under it.")
+    private boolean authority;
+
+    @Option(names = "--force", description = "Revoke even if a shard loses its majority until the nodes are enrolled again.")
+    private boolean force;
+
+    @Override
+    protected void checkUsage() {
+        requireUsage((node != null) != authority, "give either --node N or --authority");
+    }
+
+    @Override
+    protected void run(Admin admin) throws IOException, InterruptedException {
+        ClusterStatus status = admin.status();
+        Set<Integer> cutOff;
+        Change change;
+        if (node != null) {
+            NodeStatus report = status.reports().get(node);
+            long newest = Math.max(member(status.topology(), node).newestRank(), report == null ? 0 : report.keyRank());
+            cutOff = Set.of(node);
+            change = new Change.RetireKeys(node, newest + 1);
+        } else {
+            int floor = admin.authority().epoch();
+            if (status.topology().authorityFloor() == floor) {
+                throw CliException.failed("only one authority is in force; run `hawser keys rotate --authority` first");
+            }
+            cutOff = status.topology().members().stream().filter(each -> KeyRank.authority(each.keyFloor()) < floor)
+                    .map(NodeEntry::id).collect(Collectors.toCollection(TreeSet::new));
+            change = new Change.RetireAuthorities(floor);
+        }
+        if (!force) {
+            requireSpare(status, cutOff, "Bring those back first; --force revokes regardless.");
+        }
+        Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)));
+        unconfirmed.removeAll(cutOff);
+        if (authority) {
+            AuthorityChange.finish(admin, profilePath());
+        }
+        print(new Revoked(cutOff, unconfirmed), "Revoked the keys of " + Names.nodes(cutOff) + "."
+                + (unconfirmed.isEmpty() ? "" : " No confirmation yet from " + Names.nodes(unconfirmed) + ".")
+                + " `hawser keys enrol --node N` brings a node back.");
+    }
+}

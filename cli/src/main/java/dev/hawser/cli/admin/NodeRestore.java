@@ -1,0 +1,39 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.NodeState;
+import dev.hawser.directory.Planner;
+import dev.hawser.node.admin.ClusterStatus;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code node restore}. */
+@Command(description = "Put a drained node, or one that was away, back to work, and give it its share of the shards.")
+public final class NodeRestore extends AdminCommand {
+    record Restored(int node, int shardsMoved, boolean finished) {}
+
+    @Parameters(paramLabel = "N", description = "The node.")
+    private int node;
+
+    @Mixin
+    private Waiting waiting = new Waiting();
+
+    @Override
+    protected void run(Admin admin) throws InterruptedException {
+        ClusterStatus status = admin.status();
+        NodeEntry entry = member(status.topology(), node);
+        if (status.silent().containsKey(node)) {
+            throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
+        }
+        if (entry.state() != NodeState.ACTIVE) {
+            admin.awaitSpread(admin.order(List.of(new Change.RestoreNode(node))));
+        }
+        int moved = new Mover(admin, waiting, terminal()).run(topology -> Planner.rebalance(topology, _ -> 1)).size();
+        print(new Restored(node, moved, !waiting.noWait),
+                "Restored node " + node + ". " + Mover.summary(moved, waiting));
+    }
+}

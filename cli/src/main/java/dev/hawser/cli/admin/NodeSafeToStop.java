@@ -1,0 +1,50 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code node safe-to-stop}. */
+@Command(description = "Check that every shard keeps a sure majority without some nodes, or a zone. Exits with 1 if not.")
+public final class NodeSafeToStop extends AdminCommand {
+    record Verdict(boolean safe, Set<Integer> nodes, List<Integer> shardsAtRisk) {}
+
+    @Parameters(paramLabel = "N", description = "The nodes.")
+    private List<Integer> nodes = new ArrayList<>();
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Every node of this zone.")
+    private @Nullable String zone;
+
+    @Override
+    protected void checkUsage() {
+        requireUsage(!nodes.isEmpty() || zone != null, "name nodes, or give --zone");
+    }
+
+    @Override
+    protected void run(Admin admin) {
+        ClusterStatus status = admin.status();
+        Set<Integer> stopping = status.topology().members().stream().filter(node -> node.spec().zone().equals(zone))
+                .map(NodeEntry::id).collect(Collectors.toCollection(TreeSet::new));
+        if (zone != null && stopping.isEmpty()) {
+            throw CliException.failed("no node is in zone " + zone + "; `hawser status --nodes` shows the zones");
+        }
+        nodes.forEach(node -> stopping.add(member(status.topology(), node).id()));
+        List<Integer> needing = status.shardsNeeding(stopping);
+        print(new Verdict(needing.isEmpty(), stopping, needing), needing.isEmpty()
+                ? "It is safe to stop " + Names.nodes(stopping) + "."
+                : "Not safe: " + withoutMajority(status, stopping, needing) + ".");
+        if (!needing.isEmpty()) {
+            exitFailed();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.Names;
+import dev.hawser.node.admin.NodeStatus;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Vouch;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code node vouch}. */
+@Command(description = "Give your word that a restarted node's disk was not restored from a copy, so that its shards can go on without a member that stays away. It needs no quorum, and lasts until the node's next start.")
+public final class NodeVouch extends AdminCommand {
+    record Vouched(int node, boolean acceptLoss, int replicas) {}
+
+    @Parameters(paramLabel = "N", arity = "1..*", description = "The nodes.")
+    private List<Integer> nodes = new ArrayList<>();
+
+    @Option(names = "--accept-loss", description = "Go on without what an emptied or damaged disk held. Acknowledged events may be lost for good.")
+    private boolean acceptLoss;
+
+    @Override
+    protected void run(Admin admin) {
+        ClusterStatus status = admin.status();
+        List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
+        Authority authority = admin.authority();
+        for (NodeStatus report : reports) {
+            admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
+                    report.boot(), acceptLoss));
+            int replicas = count(report, acceptLoss ? Standing.BLANK : Standing.UNSURE);
+            print(new Vouched(report.node(), acceptLoss, replicas),
+                    (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
+                            + report.node() + ", for " + Names.count(replicas, "replica") + ".");
+        }
+    }
+
+    private NodeStatus report(ClusterStatus status, int node) {
+        member(status.topology(), node);
+        NodeStatus report = status.reports().get(node);
+        if (report == null) {
+            throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
+        }
+        if (!acceptLoss && count(report, Standing.BLANK) > 0 && count(report, Standing.UNSURE) == 0) {
+            throw CliException.failed("node " + node + " found its disk empty or damaged, so it cannot be vouched for;"
+                    + " `hawser status` says what can be done");
+        }
+        return report;
+    }
+
+    private static int count(NodeStatus report, Standing standing) {
+        return (int) report.replicas().stream().filter(replica -> replica.standing() == standing).count();
+    }
+}

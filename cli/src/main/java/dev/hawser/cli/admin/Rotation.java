@@ -1,0 +1,105 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.cli.Terminal;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.Names;
+import dev.hawser.node.admin.NodeStatus;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.node.pki.PublicKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Issues new keys to nodes. Once they are ordered, the cluster finishes the rotation whether or not anyone watches. */
+final class Rotation {
+    /**
+     * What keeps a rotation from being finished.
+     *
+     * @param nodes those whose old key is not retired in the directory
+     * @param shards those whose own log has yet to commit a retirement
+     */
+    record Remaining(List<Integer> nodes, List<Integer> shards) {
+        boolean none() {
+            return nodes.isEmpty() && shards.isEmpty();
+        }
+    }
+
+    /** Keeps an order inside one entry's limit, even with the longest chains of cross-certificates. */
+    private static final int KEYS_PER_ORDER = 100;
+
+    private final Admin admin;
+    private final Authority authority;
+    /** The rank that each node's floor must reach. */
+    private final Map<Integer, Long> goals = new TreeMap<>();
+    private final Set<Integer> unissued = new TreeSet<>();
+
+    Rotation(Admin admin, Authority authority) {
+        this.admin = admin;
+        this.authority = authority;
+    }
+
+    /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
+    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys) {
+        int epoch = KeyRank.epoch(Math.max(node.newestRank(), rankInUse)) + 1;
+        return authority.issue(admin.cluster(), node.id(), epoch, keys, Authority.hostsOf(node.spec()));
+    }
+
+    /** Orders a new key for each of the nodes that answers. The others stay among those that remain. */
+    void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
+        Map<Integer, PublicKeys> next = Admin.await(admin.calls().callEach(
+                nodes.stream().filter(status.reports()::containsKey).toList(), "next-keys", PublicKeys::decode))
+                .given();
+        List<Change> changes = new ArrayList<>();
+        for (int id : nodes) {
+            NodeEntry node = status.topology().node(id);
+            PublicKeys keys = next.get(id);
+            NodeStatus report = status.reports().get(id);
+            if (keys == null || report == null) {
+                unissued.add(id);
+            } else {
+                IssuedKey issued = issue(admin, authority, node, report.keyRank(), keys);
+                goals.put(id, issued.rank());
+                changes.add(new Change.IssueKey(issued));
+            }
+        }
+        for (int from = 0; from < changes.size(); from += KEYS_PER_ORDER) {
+            admin.order(changes.subList(from, Math.min(changes.size(), from + KEYS_PER_ORDER)));
+        }
+    }
+
+    /** Also waits for keys that an earlier run issued. */
+    void include(NodeEntry node) {
+        goals.put(node.id(), node.newestRank());
+    }
+
+    /** The nodes that were given a key. */
+    Set<Integer> issued() {
+        return goals.keySet();
+    }
+
+    /** Waits until the rotation is finished, or the time is up. */
+    Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
+        while (true) {
+            ClusterStatus status = admin.status();
+            Topology topology = status.topology();
+            List<Integer> nodes = goals.entrySet().stream()
+                    .filter(goal -> topology.node(goal.getKey()).keyFloor() < goal.getValue()).map(Map.Entry::getKey)
+                    .toList();
+            List<Integer> shards = status.shardsHonouringOldKeys(goals::containsKey);
+            terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size()
+                    + " nodes; " + Names.count(shards.size(), "shard") + " yet to retire old ones");
+            if ((nodes.isEmpty() && shards.isEmpty()) || !deadline.pause()) {
+                return new Remaining(Stream.concat(nodes.stream(), unissued.stream()).sorted().toList(), shards);
+            }
+        }
+    }
+}

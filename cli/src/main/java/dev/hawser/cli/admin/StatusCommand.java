@@ -1,0 +1,32 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.node.admin.ClusterStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code status}. */
+@Command(description = "Show the cluster's health, what is wrong, and what to do about it.")
+public final class StatusCommand extends AdminCommand {
+    @Option(names = "--nodes", description = "List every node, however many there are.")
+    private boolean nodes;
+
+    @Option(names = "--shards", description = "List every shard.")
+    private boolean shards;
+
+    @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
+    private boolean check;
+
+    @Override
+    protected void run(Admin admin) {
+        ClusterStatus status = admin.status();
+        StatusReport report = StatusReport.of(admin.profile().cluster(), status);
+        if (json()) {
+            print(report, "");
+        } else {
+            StatusText.lines(report, nodes, shards).forEach(line -> printRow(line, line));
+        }
+        if (check && !report.health().equals("healthy")) {
+            exitFailed();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.admin.StatusReport.NodeRow;
+import dev.hawser.cli.admin.StatusReport.ShardRow;
+import dev.hawser.node.admin.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The status for people. It fits one screen at any size: a large cluster shows only the nodes that are not up. */
+final class StatusText {
+    private static final int MOST_NODES = 20;
+
+    private StatusText() {}
+
+    static List<String> lines(StatusReport report, boolean allNodes, boolean allShards) {
+        List<NodeRow> members = report.nodes().stream().filter(node -> !node.state().equals("removed")).toList();
+        List<String> lines = new ArrayList<>();
+        lines.add("Cluster " + report.cluster().substring(0, 12) + " is " + report.health() + ": "
+                + members.stream().filter(node -> node.error() == null).count() + " of " + members.size()
+                + " nodes answer, " + report.shards().stream().filter(ShardRow::serving).count() + " of "
+                + report.shards().size() + " shards take writes, " + Names.count(report.tenants(), "tenant") + ".");
+        for (StatusReport.Advice finding : report.findings()) {
+            lines.add("");
+            lines.add("%-8s %s".formatted(finding.level().toUpperCase(Locale.ROOT), finding.what()));
+            if (!finding.advice().isEmpty()) {
+                lines.add("%-8s %s".formatted("", finding.advice()));
+            }
+        }
+        List<NodeRow> shown = allNodes || members.size() <= MOST_NODES
+                ? members
+                : members.stream().filter(node -> !node.state().equals("up")).limit(MOST_NODES).toList();
+        if (!shown.isEmpty()) {
+            lines.addAll(table("NODE ZONE STATE ADDRESS KEY SHARDS LEADS REJECTED",
+                    shown.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
+                            node.keyEpoch(), node.replicas(), node.leads(), rejections(List.of(node)))).toList()));
+        }
+        if (shown.size() < members.size()) {
+            lines.add("");
+            lines.add("Rejected by all nodes: " + rejections(members) + ". --nodes lists every node.");
+        }
+        if (allShards) {
+            lines.addAll(table("SHARD LEADER TERM COMMIT MEMBERS",
+                    Stream.concat(Stream.of(report.directory()), report.shards().stream())
+                            .map(shard -> List.<Object>of(shard.id() < 0 ? "directory" : shard.id(),
+                                    Objects.toString(shard.leader(), "-"), shard.term(), shard.commit(),
+                                    shard.members() + (shard.movingTo() == null ? "" : " -> " + shard.movingTo())))
+                            .toList()));
+        }
+        return lines;
+    }
+
+    private static String rejections(List<NodeRow> nodes) {
+        Map<String, Long> counts = new TreeMap<>();
+        nodes.forEach(node -> node.rejected().forEach((reason, count) -> counts.merge(reason, count, Long::sum)));
+        return counts.isEmpty()
+                ? "none"
+                : counts.entrySet().stream().map(each -> each.getValue() + " " + each.getKey())
+                        .collect(Collectors.joining(", "));
+    }
+
+    /** A blank line, the heading and the rows, in columns as wide as their content. */
+    private static List<String> table(String heading, List<List<Object>> rows) {
+        List<List<Object>> all = Stream
+                .concat(Stream.of(List.<Object>copyOf(List.of(heading.split(" ")))), rows.stream())
+                .toList();
+        String format = IntStream.range(0, all.getFirst().size())
+                .map(column -> all.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(1))
+                .mapToObj(width -> "%-" + width + "s").collect(Collectors.joining("  "));
+        return Stream.concat(Stream.of(""), all.stream().map(row -> format.formatted(row.toArray()).stripTrailing()))
+                .toList();
+    }
+}

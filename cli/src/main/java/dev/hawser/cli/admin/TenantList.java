@@ -1,0 +1,24 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.node.admin.Names;
+import dev.hawser.node.admin.TenantInfo;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code tenant list}. */
+@Command(description = "List the tenants, one to a line.")
+public final class TenantList extends AdminCommand {
+    record Listed(String tenant, List<Integer> shards, long quota) {}
+
+    @Override
+    protected void run(Admin admin) {
+        for (TenantInfo tenant : admin.calls().tenants(admin.directory().servedBy())) {
+            List<Integer> shards = tenant.shards().shards();
+            printRow(new Listed(tenant.name(), shards, tenant.bytesPerSecond()),
+                    "%-32s %s".formatted(tenant.name(), Names.shards(shards))
+                            + (tenant.bytesPerSecond() == 0
+                                    ? ""
+                                    : ", at most " + tenant.bytesPerSecond() + " bytes/s"));
+        }
+    }
+}

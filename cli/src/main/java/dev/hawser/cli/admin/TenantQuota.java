@@ -1,0 +1,36 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.directory.Change;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenant quota}. */
+@Command(description = "Limit how fast a tenant may append.")
+public final class TenantQuota extends AdminCommand {
+    record Changed(String tenant, long quota) {}
+
+    private static final long MOST = 1L << 40;
+
+    @Parameters(index = "0", paramLabel = "NAME", description = "The tenant.")
+    private String name = "";
+
+    @Parameters(index = "1", paramLabel = "BYTES", description = "Bytes a second, or 0 for no limit.")
+    private long quota;
+
+    static void checkQuota(long quota) {
+        requireUsage(quota >= 0 && quota <= MOST, "a quota is from 0 (no limit) to " + MOST + " bytes a second");
+    }
+
+    @Override
+    protected void checkUsage() {
+        checkQuota(quota);
+    }
+
+    @Override
+    protected void run(Admin admin) throws InterruptedException {
+        admin.order(List.of(new Change.SetQuota(name, quota)));
+        printRow(new Changed(name, quota),
+                "Tenant " + name + (quota == 0 ? " has no quota." : " may append " + quota + " bytes a second."));
+    }
+}

@@ -1,0 +1,47 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.Terminal;
+import dev.hawser.directory.Placement;
+import dev.hawser.node.admin.DirectoryView;
+import dev.hawser.node.admin.Names;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of a command whose order goes on in the cluster, whether or not the command waits for it. */
+final class Waiting {
+    @Option(names = "--no-wait", description = "Return once the order is committed.")
+    boolean noWait;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "600", description = "Stop waiting after this long (default: ${DEFAULT-VALUE}). The work goes on.")
+    int seconds;
+
+    Deadline deadline() {
+        return new Deadline(Duration.ofSeconds(noWait ? 0 : seconds));
+    }
+
+    /** Waits until the generations that were ordered at {@code index} or before have taken over these shards. */
+    void forMoves(Admin admin, long index, Collection<Integer> shards, Terminal terminal) throws InterruptedException {
+        Deadline deadline = deadline();
+        while (!noWait) {
+            DirectoryView view = admin.directory();
+            List<Integer> left = shards.stream()
+                    .filter(shard -> view.version() < index || awaits(view.topology().placement(shard), index))
+                    .toList();
+            if (left.isEmpty()) {
+                return;
+            }
+            terminal.progress("moved " + (shards.size() - left.size()) + " of " + Names.count(shards.size(), "shard"));
+            if (!deadline.pause()) {
+                throw CliException.failed("still moving " + Names.shards(left) + " after " + seconds
+                        + " s; the move goes on, and `hawser status` says what it waits for");
+            }
+        }
+    }
+
+    private static boolean awaits(Placement placement, long index) {
+        return placement.moving() && placement.generations().get(placement.settled() + 1).orderedAt() <= index;
+    }
+}
