@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +77,8 @@ final class MockCluster implements AutoCloseable {
 
         void useKey(long rank) {
             tls = authority.issue(Identity.Role.NODE, id, rank)
-                    .accepting(new Trust(MockAuthority.CLUSTER, Identity.Role.CLIENT, () -> List.of(authority.root)));
+                    .accepting(new Trust(MockAuthority.CLUSTER, Set.of(Identity.Role.CLIENT),
+                            () -> List.of(authority.root)));
         }
 
         /** Stops reading and writing with its sockets left open, as a paused process does. */
