@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
  *
  * @param writer writes and syncs the log; a delay here delays every commit
  * @param background writes and merges indexes, gives space back, and scrubs
- * @param onProgress called from either executor when {@link Store#synced()}, the backlog or the health has changed
+ * @param onProgress called when {@link Store#synced()}, the backlog or the health has changed: on any thread, and
+ *        perhaps before opening has returned
  */
 public record StoreHost(Executor writer, Executor background, Runnable onProgress) {}

@@ -12,24 +12,25 @@ package dev.hawser.storage;
  * @param replayBytes the most log between two snapshots, which bounds the time of a restart
  * @param reserveBytes the free space below which the store is {@link Store.Health#FULL}
  * @param scrubBytes how much of the log each {@link Store#tick()} has checked
+ * @param scrubRestTicks the pause between two passes over the log
  */
 public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int segmentBytes, int memtableEvents,
-        int mergeWidth, long replayBytes, long reserveBytes, int scrubBytes) {
+        int mergeWidth, long replayBytes, long reserveBytes, int scrubBytes, int scrubRestTicks) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
 
     /** For a simulated disk: so small that a few dozen entries reach every path. */
     public static final StoreSettings TINY = new StoreSettings(4 * KIB, KIB, 4 * KIB, 16 * KIB, 16, 3, 32 * KIB,
-            16 * KIB, 16 * KIB);
+            16 * KIB, 16 * KIB, 2);
 
     /** Sizes that keep a busy store near {@code bytes} of memory: half on the heap and half outside it. */
     public static StoreSettings forMemory(long bytes) {
         long budget = Math.max(bytes, MIB);
         // An event takes about 170 bytes of a memtable, and there are three: filling, being written, and spare.
-        int memtableEvents = share(budget, 1024, KIB, 256 * KIB);
+        int memtableEvents = share(budget, 1024, KIB, 128 * KIB);
         return new StoreSettings(budget / 2, share(budget, 128, 32 * KIB, MIB), share(budget, 32, 128 * KIB, 4 * MIB),
-                share(budget, 1, 16 * MIB, 128 * MIB), memtableEvents, 8, Math.min(4096L * memtableEvents, 512 * MIB),
-                share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 4 * MIB));
+                share(budget, 1, 16 * MIB, 128 * MIB), memtableEvents, 8, Math.max(3072L * memtableEvents, 16 * MIB),
+                share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600);
     }
 
     private static int share(long budget, int divisor, int least, int most) {

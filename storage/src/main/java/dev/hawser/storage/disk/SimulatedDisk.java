@@ -81,6 +81,12 @@ public final class SimulatedDisk {
         failNextSync = true;
     }
 
+    /** Cancels a {@link #killAfter} or {@link #failNextSync} that has not struck yet. */
+    public synchronized void clearFaults() {
+        changesLeft = Long.MAX_VALUE;
+        failNextSync = false;
+    }
+
     /** While stalled, a sync blocks its thread. */
     public synchronized void stallSyncs(boolean stall) {
         stalled = stall;

@@ -1,0 +1,119 @@
+package dev.hawser.storage;
+
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.disk.SerialTask;
+import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.Patches;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** All of a store's work besides writing the log, as one task that always takes the most urgent job next. */
+final class Background {
+    final Reclaimer reclaimer;
+    final Scrubber scrubber;
+    private final Disk disk;
+    private final DiskState state;
+    private final Indexer indexer;
+    private final Patches patches;
+    private final List<SerialTask.Step> jobs;
+    private final BitSet waitingForSpace = new BitSet();
+    private final SerialTask task;
+    private final AtomicBoolean ticked = new AtomicBoolean();
+    private final AtomicBoolean snapshotMustGo = new AtomicBoolean();
+
+    Background(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
+            StoreHost host) {
+        this.disk = disk;
+        this.state = state;
+        indexer = recovered.indexer();
+        patches = files.patches();
+        reclaimer = new Reclaimer(disk, files, log, recovered, state, settings);
+        scrubber = new Scrubber(disk, files, log, recovered, settings);
+        jobs = List.of(() -> persist(log, host), patches::saveOne, indexer::mergeStep, reclaimer::step, scrubber::step);
+        task = new SerialTask(host.background(), state, this::step);
+    }
+
+    private boolean persist(Log log, StoreHost host) throws IOException {
+        boolean wasBehind = indexer.index.overdueBytes() > 0;
+        boolean worked = indexer.persistStep(log.synced());
+        if (worked && wasBehind) {
+            host.onProgress().run();
+        }
+        return worked;
+    }
+
+    void wake() {
+        task.wake();
+    }
+
+    void tick() {
+        ticked.set(true);
+        task.wake();
+    }
+
+    void onSynced() {
+        if (indexer.hasFrozen() || reclaimer.isWaitingForSync()) {
+            task.wake();
+        }
+    }
+
+    /** Fails the store, and deletes the snapshot so that the next start rebuilds the index. */
+    void onIndexDamaged(IndexDamagedException cause) {
+        if (!state.hasFailed()) {
+            snapshotMustGo.set(true);
+            state.fail(cause.getMessage() + " in " + disk + "; restart the node, which rebuilds it from the log");
+            task.wake();
+        }
+    }
+
+    private boolean step() throws IOException {
+        if (snapshotMustGo.getAndSet(false)) {
+            Snapshot.delete(disk);
+        }
+        if (state.hasFailed()) {
+            return false;
+        }
+        if (ticked.getAndSet(false)) {
+            waitingForSpace.clear();
+            reclaimer.onTick();
+            scrubber.onTick();
+        }
+        for (int job = 0; job < jobs.size(); job++) {
+            try {
+                if (!waitingForSpace.get(job) && jobs.get(job).run()) {
+                    return true;
+                }
+            } catch (Disk.FullException e) {
+                waitingForSpace.set(job);
+            } catch (IndexDamagedException e) {
+                onIndexDamaged(e);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void stop() {
+        task.stop();
+    }
+
+    /** After {@link #stop}. Work that a restart can do again is left undone. */
+    void close() throws IOException {
+        try {
+            if (snapshotMustGo.get()) {
+                Snapshot.delete(disk);
+            }
+            for (boolean more = !state.hasFailed(); more;) {
+                more = patches.saveOne();
+            }
+            reclaimer.close();
+        } finally {
+            indexer.close();
+        }
+    }
+}

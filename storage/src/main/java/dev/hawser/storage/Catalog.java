@@ -1,0 +1,125 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas and notes that the log holds. New writes and replayed ones change it through the same methods. */
+final class Catalog {
+    private static final int SAMPLES_PER_SEGMENT = 32;
+
+    /** The catalog after all records below {@code address}, which is the start of a group. */
+    record Image(long address, int nextIncarnation, List<Replica.Image> replicas, List<Long> notes,
+            Census.Image census) {
+        static Image empty(StoreSettings settings) {
+            return new Image(0, 1, List.of(), List.of(),
+                    new Census.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, new int[0]));
+        }
+
+        /** False only for incarnations that had been dropped by then. */
+        IntPredicate mayBeLive() {
+            BitSet live = new BitSet();
+            replicas.forEach(replica -> live.set(replica.incarnation()));
+            int next = nextIncarnation;
+            return incarnation -> incarnation >= next || live.get(incarnation);
+        }
+
+        void write(WireWriter out) {
+            out.number(address).number(nextIncarnation).list(replicas, Replica.Image::write);
+            census.write(out.list(notes, (note, to) -> to.number(note)));
+        }
+
+        static Image read(WireReader in) {
+            return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, Replica.Image::read),
+                    in.list(Integer.MAX_VALUE, WireReader::number), Census.Image.read(in));
+        }
+    }
+
+    final Hash cluster;
+    final Census census;
+    private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+    /** Their addresses. */
+    private final List<Long> notes;
+    private int nextIncarnation;
+
+    Catalog(Hash cluster, Image image) {
+        this.cluster = cluster;
+        census = new Census(image.census);
+        notes = new ArrayList<>(image.notes);
+        nextIncarnation = image.nextIncarnation;
+        image.replicas.forEach(replica -> replicas.put(replica.shard(), new Replica(replica)));
+    }
+
+    synchronized Image image(long address) {
+        return new Image(address, nextIncarnation, replicas.values().stream().map(Replica::image).toList(),
+                new ArrayList<>(notes), census.image());
+    }
+
+    @Nullable
+    Replica replica(int shard) {
+        return replicas.get(shard);
+    }
+
+    Collection<Replica> replicas() {
+        return replicas.values();
+    }
+
+    Replica findOrCreate(int shard) {
+        Replica replica = replicas.get(shard);
+        return replica != null ? replica : adopt(shard, nextIncarnation);
+    }
+
+    /** The replica that a record names. It replaces an older one, whose drop must have been lost. */
+    Replica adopt(int shard, int incarnation) {
+        Replica replica = replicas.get(shard);
+        if (replica == null || replica.incarnation != incarnation) {
+            replica = Replica.empty(cluster, shard, incarnation);
+            replicas.put(shard, replica);
+            nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
+        }
+        return replica;
+    }
+
+    void drop(int shard) {
+        replicas.remove(shard);
+    }
+
+    /** {@code end} is the address after the run's record. */
+    void add(Replica replica, RunSummary run, long end) {
+        int firstSample = census.count();
+        replica.add(new Replica.Pending(run, firstSample, census.claim(end, replica.incarnation)), census::replaced);
+    }
+
+    void lostData() {
+        replicas.values().forEach(Replica::lostData);
+    }
+
+    synchronized int noteCount() {
+        return notes.size();
+    }
+
+    synchronized long noteAddress(int number) {
+        return notes.get(number);
+    }
+
+    /** A note takes the place of those from its number on. One that would leave a gap is ignored. */
+    synchronized void putNote(long number, long address) {
+        if (number <= notes.size()) {
+            dropNotesFrom((int) number);
+            notes.add(address);
+        }
+    }
+
+    synchronized void dropNotesFrom(int number) {
+        notes.subList(number, notes.size()).clear();
+    }
+}

@@ -1,0 +1,190 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.LogScan;
+import dev.hawser.storage.log.LogVisitor;
+import dev.hawser.storage.log.ReadWindow;
+import dev.hawser.storage.log.Segment;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Reads a stopped node's folder as a start would, but from the log alone, and without changing anything. */
+public final class FolderScan {
+    private static final int READ_AHEAD_BYTES = 4 << 20;
+    private static final int MOST_HELD_BYTES = 64 << 20;
+
+    /** Receives each shard's runs in order from index 1. Shards are interleaved. */
+    public interface Visitor {
+        /** {@code committed} is false for runs after the last commit that the log records. */
+        void run(Run run, boolean committed);
+    }
+
+    /**
+     * Bytes that were durable and now fail their checks. A torn last write is not damage.
+     *
+     * @param file the segment that should hold them, or a description if it is gone
+     * @param address where they begin in the log
+     * @param known whether the node has found this at a start, and has treated what it lost there as lost
+     */
+    public record Damage(String file, long address, long bytes, boolean known) {}
+
+    private final Disk disk;
+    private final LogFiles files;
+    private final LogReader reader;
+    private final Catalog outline;
+    private final List<Damage> damage = new ArrayList<>();
+
+    private FolderScan(Disk disk) throws IOException {
+        this.disk = disk;
+        files = LogFiles.found(disk);
+        reader = new LogReader(files);
+        outline = emptyCatalog();
+        readOutline();
+    }
+
+    /** Checks every record's checksum. The disk must stay open while the scan is in use. */
+    public static FolderScan of(Disk disk) throws IOException {
+        return new FolderScan(disk);
+    }
+
+    public Hash cluster() {
+        return files.identity().cluster();
+    }
+
+    public int node() {
+        return files.identity().node();
+    }
+
+    public List<Damage> damage() {
+        return List.copyOf(damage);
+    }
+
+    /** The shards that have a replica here, in order. */
+    public List<Integer> shards() {
+        return outline.replicas().stream().map(replica -> replica.shard).sorted().toList();
+    }
+
+    /** The notes, up to the first that is damaged. */
+    public List<byte[]> notes() throws IOException {
+        List<byte[]> notes = new ArrayList<>();
+        for (int number = 0; number < outline.noteCount(); number++) {
+            notes.add(new WireReader(recordAt(outline.noteAddress(number)).body()).bytes());
+        }
+        return notes;
+    }
+
+    /** Leaves out dropped replicas, replaced runs, and runs that damage has cut off from the start of their shard. */
+    public void forEachRun(Visitor visitor) throws IOException {
+        Catalog catalog = emptyCatalog();
+        HeldRuns held = new HeldRuns();
+        Replay replay = new Replay(catalog, (_, run) -> visitor.run(held.take(run.address()), true));
+        try {
+            scan(record -> {
+                Replica last = outline.replica(record.shard());
+                if (last == null || last.incarnation != record.incarnation()) {
+                    return;
+                }
+                if (record.kind() == LogRecord.Kind.RUN) {
+                    RunCodec.Decoded decoded = RunCodec.decode(cluster(), record);
+                    replay.run(record, decoded);
+                    held.put(record.address(), decoded.run());
+                } else {
+                    replay.record(record);
+                }
+            }, (_, _) -> {});
+            for (Replica replica : catalog.replicas()) {
+                replica.image().tail().forEach(pending -> visitor.run(held.take(pending.run().address()), false));
+            }
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** A first pass, which decodes no run, learns which replicas are dropped later on. */
+    private void readOutline() throws IOException {
+        Replay replay = new Replay(outline, (_, _) -> {});
+        Holes all = new Holes();
+        scan(record -> {
+            if (record.kind() == LogRecord.Kind.RUN) {
+                outline.adopt(record.shard(), record.incarnation());
+            } else {
+                replay.record(record);
+            }
+        }, (from, to) -> {
+            replay.hole(from, to);
+            all.add(from, to);
+        });
+        Set<Holes.Range> fresh = new HashSet<>(replay.holes.ranges());
+        for (Holes.Range hole : all.ranges()) {
+            Segment segment = files.segmentAt(hole.from());
+            damage.add(new Damage(segment == null ? "the first log file" : segment.name(), hole.from(),
+                    hole.to() - hole.from(), !fresh.contains(hole)));
+        }
+    }
+
+    private void scan(Consumer<LogRecord> onRecord, BiConsumer<Long, Long> onHole) throws IOException {
+        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new LogVisitor() {
+            @Override
+            public void record(LogRecord record) {
+                onRecord.accept(record);
+            }
+
+            @Override
+            public void hole(long from, long to) {
+                onHole.accept(from, to);
+            }
+        });
+    }
+
+    private Catalog emptyCatalog() {
+        return new Catalog(cluster(), Catalog.Image.empty(StoreSettings.forMemory(Long.MAX_VALUE)));
+    }
+
+    private LogRecord recordAt(long address) throws IOException {
+        LogRecord record = reader.record(address);
+        if (record == null) {
+            throw new IOException("the folder " + disk + " changed while it was being read");
+        }
+        return record;
+    }
+
+    /** The newest runs, so that most need not be read and hashed again when their commit comes. */
+    private final class HeldRuns {
+        private final LinkedHashMap<Long, Run> runs = new LinkedHashMap<>();
+        private long bytes;
+
+        void put(long address, Run run) {
+            runs.put(address, run);
+            bytes += run.weight();
+            while (bytes > MOST_HELD_BYTES) {
+                bytes -= runs.pollFirstEntry().getValue().weight();
+            }
+        }
+
+        Run take(long address) {
+            Run run = runs.remove(address);
+            if (run != null) {
+                bytes -= run.weight();
+                return run;
+            }
+            try {
+                return RunCodec.decode(cluster(), recordAt(address)).run();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

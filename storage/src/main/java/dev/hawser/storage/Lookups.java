@@ -1,0 +1,126 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.index.Index;
+import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The store's read side, which is safe from any thread. */
+final class Lookups {
+    private final Catalog catalog;
+    private final Index index;
+    private final LogReader log;
+    private final Consumer<IndexDamagedException> onIndexDamaged;
+
+    Lookups(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged) {
+        this.catalog = catalog;
+        this.index = index;
+        this.log = log;
+        this.onIndexDamaged = onIndexDamaged;
+    }
+
+    /** Asks the index about a shard, or gives {@code absent} if there is no such replica. */
+    private <T extends @Nullable Object> T ask(int shard, T absent, Function<Replica, T> question) {
+        Replica replica = catalog.replica(shard);
+        try {
+            return replica == null ? absent : question.apply(replica);
+        } catch (IndexDamagedException e) {
+            onIndexDamaged.accept(e);
+            throw new DamagedException(shard, 0);
+        }
+    }
+
+    @Nullable
+    Location locate(int shard, long entry) {
+        return this.<@Nullable Location>ask(shard, null, replica -> replica.locate(entry, index));
+    }
+
+    Store.Head head(int shard, Id128 stream) {
+        return ask(shard, new Store.Head(0, 0), replica -> index.head(replica.incarnation, stream));
+    }
+
+    long findVersion(int shard, Id128 stream, long version) {
+        return ask(shard, 0L, replica -> index.findVersion(replica.incarnation, stream, version));
+    }
+
+    long findEvent(int shard, Id128 event) {
+        return ask(shard, 0L, replica -> index.findEvent(replica.incarnation, event));
+    }
+
+    /** Reads just this entry of its run. Decoding computes its hash, which must be the one indexed. */
+    @Nullable
+    Entry entry(int shard, long number) {
+        return this.<Entry>read(shard, number, location -> {
+            ByteBuffer bytes = log.part(location.address(), location.offset(), location.length());
+            try {
+                Entry entry = bytes == null ? null : Entry.read(catalog.cluster, new WireReader(bytes));
+                return entry != null && entry.position().equals(location.position()) ? entry : null;
+            } catch (MalformedException e) {
+                return null;
+            }
+        });
+    }
+
+    @Nullable
+    Run run(int shard, long number) {
+        return this.<Run>read(shard, number, location -> {
+            LogRecord record = log.record(location.address());
+            if (record == null || record.kind() != LogRecord.Kind.RUN) {
+                return null;
+            }
+            Run run = RunCodec.decode(catalog.cluster, record).run();
+            return run.entries().stream().anyMatch(entry -> entry.position().equals(location.position())) ? run : null;
+        });
+    }
+
+    private <T> @Nullable T read(int shard, long number, Function<Location, @Nullable T> checkedRead) {
+        for (Location location = locate(shard, number); location != null;) {
+            T value = checkedRead.apply(location);
+            if (value != null) {
+                return value;
+            }
+            // The entry may have been replaced or dropped meanwhile, and its space given back.
+            Location now = locate(shard, number);
+            if (location.equals(now)) {
+                throw new DamagedException(shard, number);
+            }
+            location = now;
+        }
+        return null;
+    }
+
+    byte @Nullable [] note(int number) {
+        LogRecord record = log.record(catalog.noteAddress(number));
+        return record == null ? null : new WireReader(record.body()).bytes();
+    }
+
+    /** The address of the stored run that has exactly these entries, or {@link Replica#NOWHERE}. */
+    long addressOf(Run run) {
+        Location first = locate(run.shard(), run.first().index());
+        long address = first == null ? Replica.NOWHERE : first.address();
+        long next = run.first().index();
+        for (Entry entry : run.entries()) {
+            Location stored = locate(run.shard(), next++);
+            if (stored == null || stored.address() != address || !stored.position().equals(entry.position())) {
+                return Replica.NOWHERE;
+            }
+        }
+        for (long neighbour : new long[]{run.first().index() - 1, next}) {
+            Location stored = locate(run.shard(), neighbour);
+            if (stored != null && stored.address() == address) {
+                return Replica.NOWHERE;
+            }
+        }
+        return address;
+    }
+}

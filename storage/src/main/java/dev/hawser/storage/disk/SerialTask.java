@@ -1,0 +1,61 @@
+package dev.hawser.storage.disk;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs short steps on an executor, one at a time, for as long as there is work. */
+public final class SerialTask {
+    /** Does a bounded piece of work, and returns whether more is waiting. */
+    public interface Step {
+        boolean run() throws IOException;
+    }
+
+    private final Executor executor;
+    private final DiskState state;
+    private final Step step;
+    private final AtomicInteger wakes = new AtomicInteger();
+    private volatile boolean stopped;
+
+    public SerialTask(Executor executor, DiskState state, Step step) {
+        this.executor = executor;
+        this.state = state;
+        this.step = step;
+    }
+
+    /** Any thread. At least one step starts after this call. */
+    public void wake() {
+        if (wakes.getAndIncrement() == 0 && !stopped) {
+            executor.execute(this::run);
+        }
+    }
+
+    private void run() {
+        int seen = wakes.get();
+        boolean more;
+        synchronized (this) {
+            more = !stopped && runHere();
+        }
+        if ((more || wakes.addAndGet(-seen) > 0) && !stopped) {
+            executor.execute(this::run);
+        }
+    }
+
+    /** Runs one step on the caller's thread, before the first wake or after the stop. */
+    public boolean runHere() {
+        try {
+            return step.run();
+        } catch (IOException e) {
+            state.fail(e);
+            return false;
+        } catch (RuntimeException | Error e) {
+            state.fail(e);
+            throw e;
+        }
+    }
+
+    /** Waits for a step under way. No other follows. */
+    public synchronized void stop() {
+        stopped = true;
+    }
+}

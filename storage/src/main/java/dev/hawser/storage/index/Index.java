@@ -1,0 +1,125 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds committed entries by position, stream version and event id. One thread adds, any number look up without a lock,
+ * and {@link IndexFiles} moves rows from memtables to files. A lookup may throw {@link IndexDamagedException}.
+ */
+public final class Index {
+    /** Smaller memtables are allocated on the spot. */
+    private static final int LEAST_SPARE_ROWS = 32 << 10;
+
+    /** Everything to search, newest first. Only the first memtable changes. */
+    private record View(List<Memtable> memtables, List<Table> tables) {}
+
+    private final int memtableRows;
+    private volatile View view;
+    private volatile @Nullable Memtable spare;
+
+    public Index(int memtableRows) {
+        this.memtableRows = memtableRows;
+        view = new View(List.of(new Memtable(memtableRows)), List.of());
+        prepareSpare();
+    }
+
+    public boolean hasRoomFor(RunSummary run) {
+        return view.memtables.getFirst().fits(run);
+    }
+
+    public void add(int incarnation, RunSummary run) {
+        view.memtables.getFirst().add(incarnation, run);
+    }
+
+    /** Starts a memtable that has room for {@code next}, and returns the one before it, to be written to a file. */
+    public synchronized Memtable freeze(@Nullable RunSummary next) {
+        Memtable fresh = spare;
+        if (fresh == null || (next != null && !fresh.fits(next))) {
+            fresh = new Memtable(Math.max(memtableRows, next == null ? 0 : next.rows()));
+        } else {
+            spare = null;
+        }
+        List<Memtable> memtables = new ArrayList<>(view.memtables);
+        memtables.addFirst(fresh);
+        view = new View(List.copyOf(memtables), view.tables);
+        return memtables.get(1);
+    }
+
+    /** Clearing a large memtable takes milliseconds, which the event loop cannot spare. */
+    void prepareSpare() {
+        if (spare == null && memtableRows >= LEAST_SPARE_ROWS) {
+            spare = new Memtable(memtableRows);
+        }
+    }
+
+    /** The memory of memtables that should already be in files. */
+    public long overdueBytes() {
+        return Math.max(0L, view.memtables.size() - 3) * memtableRows * Memtable.BYTES_PER_ROW;
+    }
+
+    List<Table> tables() {
+        return view.tables;
+    }
+
+    /** Changes the tables and forgets a memtable that they now hold, in one step. */
+    synchronized void replace(List<Table> tables, @Nullable Memtable written) {
+        List<Memtable> memtables = new ArrayList<>(view.memtables);
+        memtables.remove(written);
+        view = new View(List.copyOf(memtables), List.copyOf(tables));
+    }
+
+    public @Nullable Location locate(int incarnation, long index) {
+        long[] row = find(Section.SLOTS, Section.firstSlotWord(incarnation, index),
+                Section.secondSlotWord(incarnation, index), 0);
+        return row == null ? null : Location.read(row, 2, index);
+    }
+
+    public Store.Head head(int incarnation, Id128 stream) {
+        long[] row = find(Section.VERSIONS, stream.high(), Section.secondWord(stream.low(), incarnation),
+                Long.MAX_VALUE);
+        return row == null ? new Store.Head(0, 0) : new Store.Head(row[2], row[3]);
+    }
+
+    public long findVersion(int incarnation, Id128 stream, long version) {
+        long[] row = find(Section.VERSIONS, stream.high(), Section.secondWord(stream.low(), incarnation), version);
+        return row == null || row[2] != version ? 0 : row[3];
+    }
+
+    public long findEvent(int incarnation, Id128 event) {
+        long[] row = find(Section.EVENTS, event.high(), Section.secondWord(event.low(), incarnation), 0);
+        return row == null ? 0 : row[2];
+    }
+
+    private long @Nullable [] find(Section section, long first, long second, long version) {
+        long[] row = new long[section.words];
+        while (true) {
+            View searched = view;
+            try {
+                return search(searched, section, first, second, version, row) ? row : null;
+            } catch (IllegalStateException unmapped) {
+                if (searched.tables.equals(view.tables)) {
+                    throw unmapped;
+                }
+                // A merge has closed a table. Its rows are in the new view.
+            }
+        }
+    }
+
+    private static boolean search(View view, Section section, long first, long second, long version, long[] row) {
+        for (Memtable memtable : view.memtables) {
+            if (memtable.find(section, first, second, version, row)) {
+                return true;
+            }
+        }
+        for (Table table : view.tables) {
+            if (table.section(section).find(first, second, version, row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

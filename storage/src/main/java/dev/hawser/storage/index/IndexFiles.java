@@ -1,0 +1,167 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import java.io.IOException;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Writes memtables to files, and merges files of one level into one of the next. One thread at a time. */
+public final class IndexFiles {
+    private record Merge(List<Table> inputs, TableBuilder builder) {}
+
+    private final Disk disk;
+    private final DiskState state;
+    private final Index index;
+    private final long secret;
+    private final int mergeWidth;
+    private final int stepRows;
+    /** By level. The lowest goes first, since it removes the most files for the least work. */
+    private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
+    private long nextId;
+
+    public IndexFiles(Disk disk, DiskState state, Index index, long secret, StoreSettings settings) {
+        this.disk = disk;
+        this.state = state;
+        this.index = index;
+        this.secret = secret;
+        mergeWidth = settings.mergeWidth();
+        stepRows = Math.min(4 * settings.memtableEvents(), 64 << 10);
+    }
+
+    /** Opens a snapshot's files, deletes all others, and checks the newest {@code checkBytes} through. */
+    public void load(List<TableLayout> layouts, long checkBytes) throws IOException {
+        List<String> names = disk.list();
+        List<Table> tables = new ArrayList<>();
+        long unchecked = checkBytes;
+        for (TableLayout layout : layouts) {
+            if (!names.contains(layout.name())) {
+                throw new IndexDamagedException(layout.name());
+            }
+            tables.add(new Table(disk, layout, secret));
+            index.replace(tables, null);
+            nextId = Math.max(nextId, layout.id() + 1);
+            unchecked -= layout.fileBytes();
+            if (unchecked >= 0) {
+                tables.getLast().checkAll();
+            }
+        }
+        deleteAllBut(layouts);
+    }
+
+    /** Newest first. */
+    public List<TableLayout> layouts() {
+        return index.tables().stream().map(table -> table.layout).toList();
+    }
+
+    /** Deletes the files that neither a snapshot, nor the index, nor a merge under way needs. */
+    public void deleteAllBut(List<TableLayout> snapshot) throws IOException {
+        Set<String> needed = new HashSet<>();
+        snapshot.forEach(layout -> needed.add(layout.name()));
+        layouts().forEach(layout -> needed.add(layout.name()));
+        merges.values().forEach(merge -> needed.add(merge.builder.layout.name()));
+        for (String name : disk.list()) {
+            if (TableLayout.isTableName(name) && !needed.contains(name)) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    /** Moves the oldest frozen memtable to a file. If the disk is full, nothing has changed. */
+    public void write(Memtable memtable) throws IOException {
+        List<Table> tables = new ArrayList<>(index.tables());
+        if (!memtable.isEmpty()) {
+            TableBuilder builder = start(0, memtable::count, section -> sortedRows(memtable, section));
+            Table table = null;
+            while (table == null) {
+                table = step(builder);
+            }
+            tables.addFirst(table);
+        }
+        index.replace(tables, memtable);
+        index.prepareSpare();
+    }
+
+    private static TableBuilder.Rows sortedRows(Memtable memtable, Section section) {
+        IntBuffer order = IntBuffer.wrap(memtable.sorted(section));
+        long[] words = memtable.words(section);
+        return writer -> {
+            if (!order.hasRemaining()) {
+                return false;
+            }
+            writer.add(words, order.get());
+            return true;
+        };
+    }
+
+    /** Starts the merges that are due and have room, and returns whether any is under way. */
+    public boolean planMerges(IntPredicate isLive) throws IOException {
+        List<Table> tables = index.tables();
+        for (int end = tables.size(); end >= mergeWidth; end--) {
+            // Levels never fall with age, so the oldest tables of one level are neighbours.
+            int level = tables.get(end - 1).layout.level();
+            List<Table> inputs = tables.subList(end - mergeWidth, end);
+            if (inputs.getFirst().layout.level() == level && !merges.containsKey(level)
+                    && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
+                merges.put(level, new Merge(inputs, start(level + 1,
+                        section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),
+                        section -> new MergedRows(section, inputs, isLive))));
+            }
+        }
+        return !merges.isEmpty();
+    }
+
+    /** Takes a merge a little further, and returns whether that has changed the set of files. */
+    public boolean stepMerge() throws IOException {
+        Map.Entry<Integer, Merge> lowest = merges.pollFirstEntry();
+        Merge merge = lowest.getValue();
+        Table merged = step(merge.builder);
+        if (merged == null) {
+            merges.put(lowest.getKey(), merge);
+            return false;
+        }
+        List<Table> tables = new ArrayList<>(index.tables());
+        tables.add(tables.indexOf(merge.inputs.getFirst()), merged);
+        tables.removeAll(merge.inputs);
+        index.replace(tables, null);
+        merge.inputs.forEach(Table::close);
+        return true;
+    }
+
+    private TableBuilder start(int level, ToLongFunction<Section> rows, Function<Section, TableBuilder.Rows> source)
+            throws IOException {
+        long[] room = Section.ALL.stream().mapToLong(rows).toArray();
+        TableLayout layout = new TableLayout(nextId++, level, room, new long[room.length]);
+        if (!state.hasRoomFor(layout.fileBytes())) {
+            throw new Disk.FullException("no room for " + layout.name());
+        }
+        return new TableBuilder(disk, layout, secret, source);
+    }
+
+    private @Nullable Table step(TableBuilder builder) throws IOException {
+        try {
+            return builder.step(stepRows);
+        } catch (IOException | IndexDamagedException e) {
+            builder.abandon();
+            throw e;
+        }
+    }
+
+    public void close() throws IOException {
+        index.tables().forEach(Table::close);
+        for (Merge merge : merges.values()) {
+            merge.builder.abandon();
+        }
+    }
+}

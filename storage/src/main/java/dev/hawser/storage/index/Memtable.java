@@ -1,0 +1,118 @@
+package dev.hawser.storage.index;
+
+import java.util.Arrays;
+
+/** The newest index rows, in a few flat arrays that the garbage collector need not trace. */
+public final class Memtable {
+    static final int BYTES_PER_ROW = 170;
+
+    private final int capacity;
+    private final long[] slots;
+    private final long[] versions;
+    private final long[] events;
+    private final RowHash slotHash;
+    private final RowHash versionHash;
+    private final RowHash headHash;
+    private final RowHash eventHash;
+    private int slotCount;
+    private int eventCount;
+
+    Memtable(int capacity) {
+        this.capacity = capacity;
+        slots = new long[capacity * Section.SLOTS.words];
+        versions = new long[capacity * Section.VERSIONS.words];
+        events = new long[capacity * Section.EVENTS.words];
+        slotHash = new RowHash(slots, Section.SLOTS.words, 2);
+        versionHash = new RowHash(versions, Section.VERSIONS.words, 3);
+        headHash = new RowHash(versions, Section.VERSIONS.words, 2);
+        eventHash = new RowHash(events, Section.EVENTS.words, 2);
+    }
+
+    boolean fits(RunSummary run) {
+        return slotCount + run.entries() <= capacity && eventCount + run.events() <= capacity;
+    }
+
+    /** A head is published last, so whoever sees it can also find its slot, versions and ids. */
+    void add(int incarnation, RunSummary run) {
+        long[] words = run.words();
+        int keyAt = run.entries() * RunSummary.ENTRY_WORDS;
+        for (int entry = 0; entry < run.entries(); entry++) {
+            int from = entry * RunSummary.ENTRY_WORDS;
+            long index = run.firstIndex() + entry;
+            int at = slotCount * Section.SLOTS.words;
+            slots[at] = Section.firstSlotWord(incarnation, index);
+            slots[at + 1] = Section.secondSlotWord(incarnation, index);
+            System.arraycopy(words, from, slots, at + 2, Location.WORDS);
+            slotHash.put(slotCount++);
+
+            long count = words[from + RunSummary.EVENTS_AT];
+            for (long event = 0; event < count; event++, keyAt += 2) {
+                at = eventCount * Section.VERSIONS.words;
+                versions[at] = words[from + RunSummary.STREAM_AT];
+                versions[at + 1] = Section.secondWord(words[from + RunSummary.STREAM_AT + 1], incarnation);
+                versions[at + 2] = words[from + RunSummary.VERSION_AT] + event;
+                versions[at + 3] = index;
+                versionHash.put(eventCount);
+                at = eventCount * Section.EVENTS.words;
+                events[at] = words[keyAt];
+                events[at + 1] = Section.secondWord(words[keyAt + 1], incarnation);
+                events[at + 2] = index;
+                eventHash.put(eventCount++);
+            }
+            if (count > 0) {
+                headHash.put(eventCount - 1);
+            }
+        }
+    }
+
+    /** Copies out the row with this key; a version of {@link Long#MAX_VALUE} asks for the head. */
+    boolean find(Section section, long first, long second, long version, long[] row) {
+        RowHash hash = switch (section) {
+            case SLOTS -> slotHash;
+            case VERSIONS -> version == Long.MAX_VALUE ? headHash : versionHash;
+            case EVENTS -> eventHash;
+        };
+        int at = hash.find(first, second, version);
+        if (at >= 0) {
+            System.arraycopy(words(section), at, row, 0, section.words);
+        }
+        return at >= 0;
+    }
+
+    boolean isEmpty() {
+        return slotCount == 0;
+    }
+
+    int count(Section section) {
+        return section == Section.SLOTS ? slotCount : eventCount;
+    }
+
+    long[] words(Section section) {
+        return switch (section) {
+            case SLOTS -> slots;
+            case VERSIONS -> versions;
+            case EVENTS -> events;
+        };
+    }
+
+    /** The offsets of a section's rows, in order of key. */
+    int[] sorted(Section section) {
+        long[] words = words(section);
+        long rowMask = (1L << RowHash.ROW_BITS) - 1;
+        long[] keys = new long[count(section)];
+        Arrays.setAll(keys, row -> (words[row * section.words] & ~rowMask) | row);
+        Arrays.sort(keys);
+        // Rows with one first word arrived in order, so only chance ties in the top 40 bits are left to insert.
+        int[] order = new int[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            int at = (int) (keys[i] & rowMask) * section.words;
+            int place = i;
+            boolean tied = i > 0 && ((keys[i] ^ keys[i - 1]) & ~rowMask) == 0;
+            for (; tied && place > 0 && section.compare(words, order[place - 1], words, at) > 0; place--) {
+                order[place] = order[place - 1];
+            }
+            order[place] = at;
+        }
+        return order;
+    }
+}

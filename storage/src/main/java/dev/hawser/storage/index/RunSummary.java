@@ -1,0 +1,95 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * All that the index will need of a run, kept until it commits: about 110 bytes an entry, and no payload.
+ *
+ * @param words for each entry its location, stream key, first version and event count; then every event's key
+ */
+public record RunSummary(long firstIndex, int entries, long[] words) {
+    static final int STREAM_AT = Location.WORDS;
+    static final int VERSION_AT = STREAM_AT + 2;
+    static final int EVENTS_AT = VERSION_AT + 1;
+    static final int ENTRY_WORDS = EVENTS_AT + 1;
+
+    /** {@code offsets} says where each entry starts in the record, and then where the last one ends. */
+    public static RunSummary of(Run run, long address, int[] offsets) {
+        List<Entry> entries = run.entries();
+        int events = 0;
+        for (Entry entry : entries) {
+            events += entry.body() instanceof Batch batch ? batch.draft().eventKeys().size() : 0;
+        }
+        int keyAt = entries.size() * ENTRY_WORDS;
+        long[] words = new long[keyAt + 2 * events];
+        for (int i = 0; i < entries.size(); i++) {
+            Entry entry = entries.get(i);
+            int at = i * ENTRY_WORDS;
+            new Location(entry.position(), entry.body().owner().high(), address, offsets[i],
+                    offsets[i + 1] - offsets[i]).write(words, at);
+            if (entry.body() instanceof Batch batch) {
+                words[at + STREAM_AT] = batch.draft().streamKey().high();
+                words[at + STREAM_AT + 1] = batch.draft().streamKey().low();
+                words[at + VERSION_AT] = batch.firstVersion();
+                words[at + EVENTS_AT] = batch.draft().eventKeys().size();
+                for (Id128 key : batch.draft().eventKeys()) {
+                    words[keyAt++] = key.high();
+                    words[keyAt++] = key.low();
+                }
+            }
+        }
+        return new RunSummary(run.first().index(), entries.size(), words);
+    }
+
+    public long lastIndex() {
+        return firstIndex + entries - 1;
+    }
+
+    public Location location(long index) {
+        return Location.read(words, (int) (index - firstIndex) * ENTRY_WORDS, index);
+    }
+
+    public List<Position> positions() {
+        return IntStream.range(0, entries).mapToObj(entry -> location(firstIndex + entry).position()).toList();
+    }
+
+    public long address() {
+        return location(firstIndex).address();
+    }
+
+    /** Only a {@link Control} entry has no events. */
+    public boolean isControl() {
+        return events() == 0;
+    }
+
+    int events() {
+        return (words.length - entries * ENTRY_WORDS) / 2;
+    }
+
+    /** The most rows that it adds to any one section. */
+    int rows() {
+        return Math.max(entries, events());
+    }
+
+    public void write(WireWriter out) {
+        out.number(firstIndex).number(entries).number(words.length);
+        for (long word : words) {
+            out.i64(word);
+        }
+    }
+
+    public static RunSummary read(WireReader in) {
+        RunSummary run = new RunSummary(in.number(), in.smallNumber(), new long[in.smallNumber()]);
+        Arrays.setAll(run.words, _ -> in.i64());
+        return run;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.hawser.storage.index;
+
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.regex.Pattern;
+
+/**
+ * Where things are in one index file. Each section has its buckets and then its sorted rows.
+ *
+ * <p>A bucket is one cache line for about 20 keys: six words of Bloom filter, the number of its first row, and a check.
+ * Rows come in fours, each four followed by a check.
+ *
+ * @param level how many merges its rows have been through
+ * @param room by section, the rows that there is room for
+ * @param rows by section, the rows that there are
+ */
+public record TableLayout(long id, int level, long[] room, long[] rows) {
+    static final int FILTER_WORDS = 6;
+    static final int BUCKET_BYTES = 64;
+    static final int GROUP_ROWS = 4;
+    private static final int BUCKET_KEYS = 20;
+    private static final Pattern NAME = Pattern.compile("index-[0-9]+");
+
+    String name() {
+        return "index-" + id;
+    }
+
+    static boolean isTableName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /** One more bucket follows these, to say where the last one's rows end. */
+    long buckets(Section section) {
+        return room[section.ordinal()] / BUCKET_KEYS + 1;
+    }
+
+    long bucketsAt(Section section) {
+        return section.ordinal() == 0 ? 0 : endOf(Section.ALL.get(section.ordinal() - 1));
+    }
+
+    long rowsAt(Section section) {
+        return bucketsAt(section) + (buckets(section) + 1) * BUCKET_BYTES;
+    }
+
+    long endOf(Section section) {
+        long end = rowsAt(section) + Math.ceilDiv(room[section.ordinal()], GROUP_ROWS) * groupBytes(section);
+        return Math.ceilDiv(end, BUCKET_BYTES) * BUCKET_BYTES;
+    }
+
+    long fileBytes() {
+        return endOf(Section.ALL.getLast());
+    }
+
+    static int groupBytes(Section section) {
+        return (GROUP_ROWS * section.words + 1) * Long.BYTES;
+    }
+
+    /** Rises with the key, so that buckets and rows are in the same order. */
+    static long bucketOf(long firstWord, long buckets) {
+        return Math.unsignedMultiplyHigh(firstWord ^ Long.MIN_VALUE, buckets);
+    }
+
+    static long filterBit(long firstWord, int filterWord) {
+        return 1L << (firstWord >>> (6 * filterWord));
+    }
+
+    /** What checks start from, so that bytes from another file or another place do not pass. */
+    long seed(long secret) {
+        return Checksums.mix(secret + id);
+    }
+
+    public void write(WireWriter out) {
+        out.number(id).number(level);
+        for (int i = 0; i < room.length; i++) {
+            out.number(room[i]).number(rows[i]);
+        }
+    }
+
+    public static TableLayout read(WireReader in) {
+        int sections = Section.ALL.size();
+        TableLayout layout = new TableLayout(in.number(), in.smallNumber(), new long[sections], new long[sections]);
+        for (int i = 0; i < sections; i++) {
+            layout.room[i] = in.number();
+            layout.rows[i] = in.number();
+        }
+        return layout;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The records that are not durable yet, cut into groups. Its lock is never held during I/O. */
+final class GroupQueue {
+    private final Identity identity;
+    private final TailBuffer buffer;
+    private final int groupBytes;
+    private final byte[] zeros;
+    private final Queue<Group> closed = new ArrayDeque<>();
+    /** The start of the group that is taking records. Equal to the tail if there is none. */
+    private long openedAt;
+    private long requested;
+    private volatile long tail;
+    private volatile long synced;
+
+    GroupQueue(LogFiles files, TailBuffer buffer, int groupBytes, long start) {
+        this.identity = files.identity;
+        this.buffer = buffer;
+        this.groupBytes = groupBytes;
+        zeros = new byte[files.disk.blockBytes()];
+        openedAt = start;
+        tail = start;
+        synced = start;
+    }
+
+    synchronized long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
+        if (tail + record.size() - openedAt > groupBytes) {
+            closeGroup();
+        }
+        long address = tail == openedAt ? tail + Group.HEADER_BYTES : tail;
+        LogRecord.finish(record, address, kind, shard, incarnation, number);
+        buffer.put(address, record.array(), record.size(), synced);
+        tail = address + record.size();
+        return address;
+    }
+
+    /** Returns the address at which the next group will start. */
+    synchronized long closeGroup() {
+        if (tail > openedAt) {
+            long end = Group.roundUp(tail, zeros.length);
+            buffer.put(tail, zeros, (int) (end - tail), synced);
+            buffer.put(openedAt, Group.header(identity, openedAt, (int) (tail - openedAt)), Group.HEADER_BYTES, synced);
+            closed.add(new Group(openedAt, end));
+            openedAt = end;
+            tail = end;
+        }
+        return tail;
+    }
+
+    synchronized long requestAll() {
+        requested = tail;
+        return requested;
+    }
+
+    synchronized boolean hasRequest() {
+        return requested > synced;
+    }
+
+    /** The oldest group, if a flush wants it. The open one is closed only now, so that it carries all it can. */
+    synchronized @Nullable Group next() {
+        if (closed.isEmpty() && hasRequest()) {
+            closeGroup();
+        }
+        return closed.peek();
+    }
+
+    synchronized void oldestIsDurable() {
+        synced = closed.remove().end();
+    }
+
+    long tail() {
+        return tail;
+    }
+
+    long synced() {
+        return synced;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first block of a log file, or a slot of the anchor. The magic number, format and checksum keep their places in
+ * every format.
+ *
+ * @param fileBytes the size that the file was given
+ * @param end in a packed segment, the address after its last group; in the anchor, an address known to be durable
+ * @param records how many records a packed segment holds
+ */
+record Label(Identity identity, long fileBytes, long end, int records) {
+    static final int FORMAT = 1;
+    static final int BYTES = 128;
+    private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
+    private static final int CHECK_AT = BYTES - Integer.BYTES;
+
+    void writeTo(ByteBuffer block) {
+        ByteBuffer out = block.slice(0, BYTES);
+        out.putLong(MAGIC).putInt(FORMAT).put(identity.cluster().toBytes()).putInt(identity.node());
+        out.putLong(identity.secret()).putLong(fileBytes).putLong(end).putInt(records);
+        out.putInt(CHECK_AT, Checksums.crc(out, 0, CHECK_AT));
+    }
+
+    /** Returns null if the label is damaged. */
+    static @Nullable Label read(Disk disk, String name, long offset) throws IOException {
+        ByteBuffer in = ByteBuffer.wrap(WholeFiles.read(disk, name, offset, BYTES));
+        if (in.getLong() != MAGIC || in.getInt(CHECK_AT) != Checksums.crc(in, 0, CHECK_AT)) {
+            return null;
+        }
+        int format = in.getInt();
+        if (format != FORMAT) {
+            throw new IOException("the data folder " + disk + " is in format " + format + ", and this version of"
+                    + " Hawser reads format " + FORMAT + "; run the version that wrote it, or a newer one");
+        }
+        Identity identity = new Identity(Hash.read(new WireReader(in)), in.getInt(), in.getLong());
+        return new Label(identity, in.getLong(), in.getLong(), in.getInt());
+    }
+}

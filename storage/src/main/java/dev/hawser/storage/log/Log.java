@@ -1,0 +1,137 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.disk.SerialTask;
+import dev.hawser.wire.WireWriter;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The shared log of a running node. Appends only copy to memory; a task on the writer executor does the I/O. */
+public final class Log {
+    private final LogFiles files;
+    private final DiskState state;
+    private final TailBuffer buffer;
+    private final GroupQueue queue;
+    private final SegmentWriter segments;
+    private final SerialTask task;
+    private final Runnable onSynced;
+    private volatile boolean choresAreDue = true;
+    // Only the writer's steps use these.
+    private @Nullable Group written;
+    private boolean waitingForSpace;
+
+    /** {@code start} is what {@link LogScan} returned. */
+    public Log(LogFiles files, long start, StoreSettings settings, DiskState state, Executor writer, Runnable onSynced)
+            throws IOException {
+        this.files = files;
+        this.state = state;
+        this.onSynced = onSynced;
+        buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
+        queue = new GroupQueue(files, buffer, settings.groupBytes(), start);
+        segments = new SegmentWriter(files, state, settings);
+        task = new SerialTask(writer, state, this::step);
+        files.patches().remove(start, Long.MAX_VALUE);
+    }
+
+    /** Adds a record made with {@link LogRecord#begin}, and returns its address. */
+    public long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
+        return queue.append(record, kind, shard, incarnation, number);
+    }
+
+    /** Ends the open group, and returns an address from which a scan can start. */
+    public long boundary() {
+        return queue.closeGroup();
+    }
+
+    /** Returns the address that {@link #synced} will reach. */
+    public long flush() {
+        long ticket = queue.requestAll();
+        if (ticket > queue.synced()) {
+            task.wake();
+        }
+        return ticket;
+    }
+
+    /** Does the writer's work on this thread, before the first flush or after the last. */
+    public void flushHere() {
+        queue.requestAll();
+        choresAreDue = true;
+        for (boolean more = true; more;) {
+            more = task.runHere();
+        }
+    }
+
+    /** Has the writer look at the free space, retry after a full disk, and move the anchor. */
+    public void tick() {
+        choresAreDue = true;
+        task.wake();
+    }
+
+    public long tail() {
+        return queue.tail();
+    }
+
+    public long synced() {
+        return queue.synced();
+    }
+
+    /** A write and its sync are separate steps, so that a simulator can cut the power between them. */
+    private boolean step() throws IOException {
+        if (state.hasFailed()) {
+            return false;
+        }
+        try {
+            if (written != null) {
+                sync(written);
+            } else if (choresAreDue) {
+                choresAreDue = false;
+                waitingForSpace = false;
+                doChores();
+            } else if (!waitingForSpace) {
+                write();
+            }
+        } catch (Disk.FullException e) {
+            waitingForSpace = !state.ranOutOfSpace();
+        }
+        return choresAreDue || written != null || (!waitingForSpace && queue.hasRequest());
+    }
+
+    private void write() throws IOException {
+        Group group = queue.next();
+        if (group != null) {
+            segments.write(group, buffer.slices(group.start(), group.end()));
+            written = group;
+        }
+    }
+
+    private void sync(Group group) throws IOException {
+        written = null;
+        segments.sync();
+        try {
+            segments.witness(group);
+        } finally {
+            queue.oldestIsDurable();
+            onSynced.run();
+        }
+        state.wrote(group.end() - group.start());
+    }
+
+    private void doChores() throws IOException {
+        files.anchor.advance(files.identity, queue.synced());
+        state.checkSpace();
+    }
+
+    public LogReader reader() {
+        return new LogReader(files, buffer);
+    }
+
+    public void close() throws IOException {
+        task.stop();
+        flushHere();
+        flushHere(); // The first made the records durable; this one tells the anchor.
+        segments.close();
+    }
+}

@@ -1,0 +1,180 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one log: whose they are, and which holds an address. Finding them changes nothing on the disk. */
+public final class LogFiles {
+    final Disk disk;
+    final Identity identity;
+    final Anchor anchor;
+    private final Patches patches;
+    private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+    private final List<String> leftovers = new ArrayList<>();
+
+    private LogFiles(Disk disk, @Nullable Identity owner) throws IOException {
+        this.disk = disk;
+        List<String> names = disk.list();
+        anchor = new Anchor(disk, names.contains(Anchor.FILE));
+        patches = new Patches(disk, names);
+        for (String name : names) {
+            Segment segment = Segment.named(disk, name);
+            if (segment != null) {
+                keepNewestPacking(segment);
+            } else if (name.endsWith(WholeFiles.UNFINISHED)) {
+                leftovers.add(name);
+            }
+        }
+        Identity found = anchor.identity();
+        for (Iterator<Segment> rest = segments.values().iterator(); found == null && rest.hasNext();) {
+            Label label = Label.read(disk, rest.next().name(), 0);
+            found = label == null ? null : label.identity();
+        }
+        if (found != null) {
+            identity = found;
+        } else if (owner != null) {
+            identity = owner;
+        } else {
+            throw new IOException("the folder " + disk + " holds no Hawser log; name a node's data folder");
+        }
+    }
+
+    /** The log of a node, which is empty if the folder is. Refuses anyone else's. */
+    public static LogFiles of(Disk disk, Hash cluster, int node) throws IOException {
+        LogFiles files = new LogFiles(disk, new Identity(cluster, node, disk.secret()));
+        files.identity.requireOwner(cluster, node, "the data folder " + disk);
+        return files;
+    }
+
+    /** The log of whichever node wrote the folder. */
+    public static LogFiles found(Disk disk) throws IOException {
+        return new LogFiles(disk, null);
+    }
+
+    private void keepNewestPacking(Segment segment) {
+        Segment other = segments.put(segment.base(), segment);
+        if (other != null) {
+            boolean newer = segment.packings() > other.packings();
+            segments.put(segment.base(), newer ? segment : other);
+            leftovers.add((newer ? other : segment).name());
+        }
+    }
+
+    /** Makes durable whatever a killed process left unsynced, and deletes what it left half done. */
+    public void settle() throws IOException {
+        if (!segments.isEmpty()) {
+            try (Disk.Output last = disk.open(segments.lastEntry().getValue().name(), Disk.Access.CACHED)) {
+                last.sync();
+            }
+        }
+        disk.syncFolder();
+        for (String name : leftovers) {
+            disk.delete(name);
+        }
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    public Patches patches() {
+        return patches;
+    }
+
+    /** In order of address. */
+    public List<Segment> segments() {
+        return List.copyOf(segments.values());
+    }
+
+    public @Nullable Segment segmentAt(long address) {
+        Map.Entry<Long, Segment> entry = segments.floorEntry(address);
+        return entry == null ? null : entry.getValue();
+    }
+
+    /** The base of the first segment after an address, or {@link Long#MAX_VALUE}. */
+    public long nextBase(long address) {
+        return Objects.requireNonNullElse(segments.higherKey(address), Long.MAX_VALUE);
+    }
+
+    void put(Segment segment) {
+        segments.put(segment.base(), segment);
+    }
+
+    /** Where an address is in an unpacked segment's file. */
+    long offset(Segment segment, long address) {
+        return disk.blockBytes() + address - segment.base();
+    }
+
+    /** The segments below an address, each with the size below which its file must have been cut. */
+    public List<Segment> inventory(long end) {
+        List<Segment> inventory = new ArrayList<>();
+        for (Segment segment : segments.headMap(end).values()) {
+            long used = offset(segment, Math.min(end, nextBase(segment.base())));
+            inventory.add(segment.isPacked()
+                    ? segment
+                    : new Segment(segment.base(), 0, Math.min(used, segment.fileBytes())));
+        }
+        return inventory;
+    }
+
+    /** Whether no file of an earlier {@link #inventory} has been lost or cut. */
+    public boolean stillHolds(List<Segment> inventory) throws IOException {
+        for (Segment then : inventory) {
+            Segment now = segments.get(then.base());
+            if (now == null || now.packings() < then.packings()) {
+                return false;
+            }
+            if (now.packings() == then.packings()
+                    ? now.fileBytes() < then.fileBytes()
+                    : PackedTable.of(disk, now) == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A segment's label, or null if it is damaged. Refuses a file from another folder. */
+    @Nullable
+    Label label(Segment segment) throws IOException {
+        Label label = Label.read(disk, segment.name(), 0);
+        if (label != null) {
+            label.identity().requireOwner(identity.cluster(), identity.node(), segment.name() + " in " + disk);
+        }
+        return label;
+    }
+
+    /** Reads part of the record at an address, unchecked. Returns null if the files do not have it. */
+    byte @Nullable [] read(long address, int skip, int length) {
+        while (true) {
+            Segment segment = segmentAt(address);
+            try {
+                return segment == null ? null : read(segment, address, skip, length);
+            } catch (IOException e) {
+                if (Objects.equals(segment, segmentAt(address))) {
+                    return null;
+                }
+                // The segment was packed meanwhile, so the record is in another file.
+            }
+        }
+    }
+
+    private byte @Nullable [] read(Segment segment, long address, int skip, int length) throws IOException {
+        long offset = offset(segment, address);
+        if (segment.isPacked()) {
+            PackedTable table = PackedTable.of(disk, segment);
+            offset = table == null ? -1 : table.find(address);
+        }
+        boolean inFile = offset >= 0 && offset + skip + length <= segment.fileBytes();
+        return inFile ? WholeFiles.read(disk, segment.name(), offset + skip, length) : null;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of the log. Its address is its offset in the log as first written, and never changes.
+ *
+ * @param incarnation which of the node's replicas of that shard; a dropped replica's number is never used again
+ * @param number a committed index, or a note's number
+ * @param bytes the whole record, header included
+ */
+public record LogRecord(long address, Kind kind, int shard, int incarnation, long number, ByteBuffer bytes) {
+    public static final int HEADER_BYTES = 28;
+    private static final byte[] BLANK_HEADER = new byte[HEADER_BYTES];
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    /** The order is part of the format. */
+    public enum Kind {
+        /** A run, and the shard's commit when it was appended. */
+        RUN, PROMISE,
+        /** A shard's commit, and that entry's hash. */
+        COMMIT, DROP, NOTE,
+        /** The holes found at a start. Every promise before it is blank. */
+        LOSS;
+
+        public boolean diesWithReplica() {
+            return this == RUN || this == PROMISE || this == COMMIT;
+        }
+    }
+
+    /** What follows the header. */
+    public ByteBuffer body() {
+        return bytes.slice(HEADER_BYTES, length() - HEADER_BYTES);
+    }
+
+    public int length() {
+        return bytes.limit();
+    }
+
+    /** Empties {@code out} and leaves room for a header. The caller then writes the body. */
+    public static WireWriter begin(WireWriter out) {
+        return out.reset().raw(BLANK_HEADER);
+    }
+
+    /** Fills in the header of a record made with {@link #begin}. */
+    public static void finish(WireWriter out, long address, Kind kind, int shard, int incarnation, long number) {
+        ByteBuffer bytes = ByteBuffer.wrap(out.array());
+        int length = out.size();
+        bytes.putInt(4, length).putInt(8, lengthCheck(length) << 8 | kind.ordinal());
+        bytes.putInt(12, shard).putInt(16, incarnation).putLong(20, number);
+        bytes.putInt(0, check(address, bytes, length));
+    }
+
+    /** The length that a header declares, or -1 if that part of it is damaged. */
+    static int declaredLength(ByteBuffer bytes) {
+        if (bytes.limit() < HEADER_BYTES) {
+            return -1;
+        }
+        int length = bytes.getInt(4);
+        return length >= HEADER_BYTES && bytes.getInt(8) >>> 8 == lengthCheck(length) ? length : -1;
+    }
+
+    /** The record at the start of {@code bytes}, or null if it is damaged or belongs at another address. */
+    static @Nullable LogRecord parse(long address, ByteBuffer bytes) {
+        int length = declaredLength(bytes);
+        if (length < 0 || length > bytes.limit() || bytes.getInt(0) != check(address, bytes, length)) {
+            return null;
+        }
+        return new LogRecord(address, KINDS.get(bytes.get(11)), bytes.getInt(12), bytes.getInt(16), bytes.getLong(20),
+                bytes.slice(0, length));
+    }
+
+    private static int lengthCheck(int length) {
+        return (int) (Checksums.mix(length) >>> 40);
+    }
+
+    private static int check(long address, ByteBuffer bytes, int length) {
+        return Checksums.crc(bytes, 4, length) ^ (int) Checksums.mix(address);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Checksums;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a segment whose dead records have been taken out. */
+final class PackedReader implements SegmentReader {
+    private final LogFiles files;
+    private final Segment segment;
+    private final ReadWindow window;
+    private final long end;
+    private final @Nullable PackedTable table;
+    private final ByteBuffer rows;
+    private final boolean rowsAreSound;
+    private long position;
+    private int next;
+    private boolean done;
+
+    /** {@code end} is {@link Long#MAX_VALUE} if no segment follows. */
+    PackedReader(LogFiles files, Segment segment, long from, long end, ReadWindow window) throws IOException {
+        this.files = files;
+        this.segment = segment;
+        this.window = window;
+        position = from;
+        table = PackedTable.of(files.disk, segment);
+        rows = table == null ? ByteBuffer.allocate(0) : table.readAll();
+        int checkAt = rows.limit() - Integer.BYTES;
+        rowsAreSound = table != null && rows.getInt(checkAt) == Checksums.crc(rows, 0, checkAt);
+        long ownEnd = table == null ? from + files.disk.blockBytes() : table.end();
+        this.end = end == Long.MAX_VALUE ? Math.max(from, ownEnd) : end;
+    }
+
+    @Override
+    public boolean advance(LogVisitor visitor) throws IOException {
+        if (done) {
+            return false;
+        }
+        if (table != null && next < table.records()) {
+            deliver(table, next++, visitor);
+            return true;
+        }
+        long soundTo = table != null && rowsAreSound ? table.end() : segment.base();
+        if (soundTo < end) {
+            visitor.hole(soundTo, end);
+        }
+        position = end;
+        done = true;
+        return true;
+    }
+
+    private void deliver(PackedTable layout, int row, LogVisitor visitor) throws IOException {
+        long address = rows.getLong(row * PackedTable.ROW_BYTES);
+        long offset = offset(layout, row);
+        long length = offset(layout, row + 1) - offset;
+        if (address < position) {
+            return;
+        }
+        boolean inFile = offset >= 0 && length > 0 && offset + length <= layout.start();
+        LogRecord record = inFile ? LogRecord.parse(address, window.view(segment.name(), offset, (int) length)) : null;
+        if (record == null) {
+            record = files.patches().find(address);
+        }
+        if (record != null) {
+            visitor.record(record);
+            position = address + 1;
+        } else if (rowsAreSound) {
+            visitor.hole(address, address + length);
+        }
+    }
+
+    private long offset(PackedTable layout, int row) {
+        return row == layout.records() ? layout.start() : rows.getInt(row * PackedTable.ROW_BYTES + Long.BYTES);
+    }
+
+    @Override
+    public long position() {
+        return position;
+    }
+}

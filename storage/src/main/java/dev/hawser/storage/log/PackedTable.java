@@ -1,0 +1,55 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a packed segment: each record's address and file offset, in order, and then a checksum.
+ *
+ * @param end the address after the segment's last group
+ */
+record PackedTable(Disk disk, Segment segment, int records, long end) {
+    static final int ROW_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** Returns null if the file's label is damaged, or its size has changed. */
+    static @Nullable PackedTable of(Disk disk, Segment segment) throws IOException {
+        Label label = Label.read(disk, segment.name(), 0);
+        return label == null || label.fileBytes() != segment.fileBytes()
+                ? null
+                : new PackedTable(disk, segment, label.records(), label.end());
+    }
+
+    private int bytes() {
+        return records * ROW_BYTES + Integer.BYTES;
+    }
+
+    /** The table's offset, which is also where the records end. */
+    long start() {
+        return segment.fileBytes() - bytes();
+    }
+
+    ByteBuffer readAll() throws IOException {
+        return ByteBuffer.wrap(WholeFiles.read(disk, segment.name(), start(), bytes()));
+    }
+
+    /** The file offset of a record, or -1. */
+    long find(long address) throws IOException {
+        for (int low = 0, high = records; low < high;) {
+            int middle = (low + high) >>> 1;
+            long at = start() + (long) middle * ROW_BYTES;
+            ByteBuffer row = ByteBuffer.wrap(WholeFiles.read(disk, segment.name(), at, ROW_BYTES));
+            long found = row.getLong();
+            if (found == address) {
+                return row.getInt();
+            } else if (found < address) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Good copies of damaged records, a file each. A patch keeps its record's address, so the log's order and the indexes
+ * stay as they are, and no synced block is written again.
+ */
+public final class Patches {
+    private static final String PREFIX = "patch-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
+    private static final byte[] SAVED = {};
+
+    private final Disk disk;
+    private final ConcurrentNavigableMap<Long, byte[]> byAddress = new ConcurrentSkipListMap<>();
+
+    Patches(Disk disk, List<String> names) {
+        this.disk = disk;
+        for (String name : names) {
+            if (NAME.matcher(name).matches()) {
+                byAddress.put(Long.parseLong(name.substring(PREFIX.length()), 16), SAVED);
+            }
+        }
+    }
+
+    /** Takes effect at once, and lasts from {@link #saveOne} on. */
+    public void add(long address, byte[] record) {
+        byAddress.put(address, record);
+    }
+
+    /** Returns whether there was one to save. */
+    public boolean saveOne() throws IOException {
+        for (Map.Entry<Long, byte[]> patch : byAddress.entrySet()) {
+            if (patch.getValue().length > 0) {
+                WholeFiles.replace(disk, name(patch.getKey()), patch.getValue());
+                byAddress.replace(patch.getKey(), patch.getValue(), SAVED);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Null if there is none, or it is damaged too. */
+    @Nullable
+    LogRecord find(long address) {
+        byte[] bytes = byAddress.isEmpty() ? null : byAddress.get(address);
+        if (bytes == null) {
+            return null;
+        }
+        try {
+            return LogRecord.parse(address,
+                    ByteBuffer.wrap(bytes.length > 0 ? bytes : WholeFiles.read(disk, name(address))));
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    void remove(long from, long to) throws IOException {
+        for (long address : byAddress.subMap(from, to).keySet()) {
+            byAddress.remove(address);
+            disk.delete(name(address));
+        }
+    }
+
+    private static String name(long address) {
+        return PREFIX + HexFormat.of().toHexDigits(address);
+    }
+}

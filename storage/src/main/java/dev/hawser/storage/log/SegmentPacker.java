@@ -1,0 +1,68 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.OutputBuffer;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Writes a segment again with only the records that it is given. They keep their addresses and their order. */
+public final class SegmentPacker {
+    private final LogFiles files;
+    private final Segment old;
+    private final long end;
+    private final String unfinished;
+    private final Disk.Output output;
+    private final OutputBuffer records;
+    private ByteBuffer table = ByteBuffer.allocate(64 * PackedTable.ROW_BYTES);
+
+    public SegmentPacker(LogFiles files, Segment old) throws IOException {
+        this.files = files;
+        this.old = old;
+        end = files.nextBase(old.base());
+        unfinished = old.name() + WholeFiles.UNFINISHED;
+        output = files.disk.open(unfinished, Disk.Access.CACHED);
+        records = new OutputBuffer(output, Label.BYTES, old.fileBytes());
+    }
+
+    public void add(LogRecord record) throws IOException {
+        if (table.remaining() < PackedTable.ROW_BYTES + Integer.BYTES) {
+            table = ByteBuffer.allocate(2 * table.capacity()).put(table.flip());
+        }
+        table.putLong(record.address()).putInt(Math.toIntExact(records.position()));
+        records.put(record.bytes());
+    }
+
+    public long bytes() {
+        return records.position();
+    }
+
+    /** Syncing as it goes keeps a burst of dirty pages from delaying the log's own syncs. */
+    public void sync() throws IOException {
+        output.sync();
+    }
+
+    /** Puts the new file in the old one's place. */
+    public void finish() throws IOException {
+        int count = table.position() / PackedTable.ROW_BYTES;
+        records.put(table.putInt(Checksums.crc(table, 0, table.position())).flip());
+        records.flush();
+        Segment packed = new Segment(old.base(), old.packings() + 1, records.position());
+        ByteBuffer label = ByteBuffer.allocate(Label.BYTES);
+        new Label(files.identity, packed.fileBytes(), end, count).writeTo(label);
+        output.write(0, label);
+        output.sync();
+        output.close();
+        files.disk.rename(unfinished, packed.name());
+        files.disk.syncFolder();
+        files.put(packed);
+        files.disk.delete(old.name());
+        files.patches().remove(old.base(), end);
+    }
+
+    public void abandon() throws IOException {
+        output.close();
+        files.disk.delete(unfinished);
+    }
+}

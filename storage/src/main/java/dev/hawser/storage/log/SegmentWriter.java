@@ -1,0 +1,122 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Puts groups into segment files. Each start of a node begins a new segment, so its unwritten part is all zeros. */
+final class SegmentWriter {
+    private static final int ZERO_BLOCKS = 8;
+
+    private final LogFiles files;
+    private final Disk disk;
+    private final DiskState state;
+    private final int segmentBytes;
+    private final int zeroAheadBytes;
+    private final ByteBuffer zeros;
+    private final ByteBuffer labelBlock;
+    private @Nullable Open open;
+
+    /** The segment being written. */
+    private static final class Open {
+        final Segment segment;
+        final Disk.Output output;
+        /** The file has real blocks up to this offset. */
+        long filledTo;
+        boolean witnessed;
+
+        Open(Segment segment, Disk.Output output) {
+            this.segment = segment;
+            this.output = output;
+        }
+    }
+
+    SegmentWriter(LogFiles files, DiskState state, StoreSettings settings) {
+        this.files = files;
+        this.disk = files.disk;
+        this.state = state;
+        segmentBytes = settings.segmentBytes();
+        zeroAheadBytes = Math.min(settings.groupBytes(), 64 * disk.blockBytes());
+        zeros = disk.allocate(ZERO_BLOCKS * disk.blockBytes());
+        labelBlock = disk.allocate(disk.blockBytes());
+    }
+
+    void write(Group group, List<ByteBuffer> bytes) throws IOException {
+        if (open == null || files.offset(open.segment, group.end()) > open.segment.fileBytes()) {
+            open = roll(group);
+        }
+        long offset = files.offset(open.segment, group.start());
+        long length = group.end() - group.start();
+        long end = offset + length;
+        // A sync of new blocks also syncs the file system's journal. A small write therefore takes zeros along, and
+        // the next small ones land on blocks that exist. For a large write the zeros would cost more than they save.
+        if (end > open.filledTo && length <= zeroAheadBytes / 8 && !state.isShortOfSpace()) {
+            for (long to = Math.min(end + zeroAheadBytes, open.segment.fileBytes()); end < to;) {
+                int piece = (int) Math.min(to - end, zeros.capacity());
+                bytes.add(zeros.slice(0, piece));
+                end += piece;
+            }
+        }
+        open.output.write(offset, bytes.toArray(ByteBuffer[]::new));
+        open.filledTo = Math.max(open.filledTo, end);
+    }
+
+    void sync() throws IOException {
+        Objects.requireNonNull(open).output.sync();
+    }
+
+    /** Names a new segment in the anchor before anything in it is acknowledged, so that its loss would be seen. */
+    void witness(Group synced) throws IOException {
+        if (open != null && !open.witnessed) {
+            files.anchor.advance(files.identity, synced.end());
+            open.witnessed = true;
+        }
+    }
+
+    private Open roll(Group first) throws IOException {
+        if (files.segments().isEmpty()) {
+            files.anchor.advance(files.identity, 0);
+        }
+        Segment previous = files.segmentAt(first.start() - 1);
+        long fileBytes = Math.max(segmentBytes, disk.blockBytes() + first.end() - first.start());
+        Segment segment = new Segment(first.start(), 0, fileBytes);
+        String unfinished = segment.name() + WholeFiles.UNFINISHED;
+        close();
+        try (Disk.Output out = disk.open(unfinished, Disk.Access.DIRECT)) {
+            new Label(files.identity, fileBytes, 0, 0).writeTo(labelBlock.clear());
+            out.write(0, labelBlock);
+            out.resize(fileBytes);
+            out.sync();
+        }
+        disk.rename(unfinished, segment.name());
+        disk.syncFolder();
+        if (previous != null && !previous.isPacked()) {
+            trim(previous, files.offset(previous, first.start()));
+        }
+        files.put(segment);
+        return new Open(segment, disk.open(segment.name(), Disk.Access.DIRECT));
+    }
+
+    private void trim(Segment segment, long usedBytes) throws IOException {
+        if (usedBytes < segment.fileBytes()) {
+            try (Disk.Output out = disk.open(segment.name(), Disk.Access.CACHED)) {
+                out.resize(usedBytes);
+            }
+            files.put(new Segment(segment.base(), 0, usedBytes));
+        }
+    }
+
+    void close() throws IOException {
+        Open closing = open;
+        open = null;
+        if (closing != null) {
+            closing.output.close();
+        }
+    }
+}

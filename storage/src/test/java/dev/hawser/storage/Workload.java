@@ -1,0 +1,146 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Applies random writes to a store and to a model, and remembers each state to which a crash may go back. */
+final class Workload {
+    private record Flush(long ticket, int state) {}
+
+    final SteppedStore node;
+    final SplittableRandom random;
+    Model model = Model.EMPTY;
+    private final Runs runs;
+    private final List<Model> states = new ArrayList<>(List.of(Model.EMPTY));
+    private final List<Flush> flushes = new ArrayList<>();
+    private final Set<Position> everCommitted = new HashSet<>();
+    private long term = 1;
+
+    Workload(long seed) throws IOException {
+        node = new SteppedStore(seed);
+        random = new SplittableRandom(seed);
+        runs = new Runs(seed);
+    }
+
+    void run(int operations) {
+        for (int i = 0; i < operations; i++) {
+            Model.Shard shard = model.shard(Model.SHARDS.get(random.nextInt(Model.SHARDS.size())));
+            int choice = random.nextInt(200);
+            if (choice < 50) {
+                append(shard);
+            } else if (choice < 55) {
+                term++;
+                append(shard.through(randomRunEnd(shard)));
+            } else if (choice < 80) {
+                commit(shard);
+            } else if (choice < 90) {
+                Promise promise = Runs.promise(shard.number(), ++term, random.nextInt(4));
+                node.store.save(shard.number(), promise);
+                wrote(model.with(shard.withPromise(promise)));
+            } else if (choice < 91) {
+                node.store.drop(shard.number());
+                wrote(model.without(shard.number()));
+            } else if (choice < 95) {
+                byte[] note = new byte[random.nextInt(300)];
+                random.nextBytes(note);
+                node.store.addNote(note);
+                wrote(model.withNote(note));
+            } else if (choice < 115) {
+                flush();
+            } else if (choice < 120) {
+                node.store.tick();
+            } else {
+                SteppedStore.step(choice < 160 ? node.writer : node.background);
+            }
+        }
+    }
+
+    private long randomRunEnd(Model.Shard shard) {
+        long index = random.nextLong(shard.committed(), shard.last().index() + 1);
+        return shard.through(index).last().index();
+    }
+
+    private void append(Model.Shard shard) {
+        Run run = random.nextInt(12) == 0 ? Runs.control(shard.number(), ++term, shard.last()) : batches(shard);
+        node.store.append(run);
+        wrote(model.with(shard.plus(run)));
+    }
+
+    private Run batches(Model.Shard shard) {
+        Map<String, Long> versions = new HashMap<>();
+        List<Batch> batches = new ArrayList<>();
+        for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
+            String stream = Model.STREAMS.get(random.nextInt(Model.STREAMS.size()));
+            long version = versions.computeIfAbsent(stream, _ -> shard.head(stream).version());
+            int events = random.nextInt(40) == 0 ? 20 : random.nextInt(1, 3);
+            int bytes = random.nextInt(100) == 0 ? 10_000 : random.nextInt(200);
+            batches.add(runs.batch(stream, version + 1, events, bytes / events));
+            versions.put(stream, batches.getLast().lastVersion());
+        }
+        return Runs.of(shard.number(), term, shard.last(), batches);
+    }
+
+    private void commit(Model.Shard shard) {
+        long index = random.nextBoolean() ? shard.last().index() : randomRunEnd(shard);
+        if (index > shard.committed()) {
+            node.store.commit(shard.number(), index);
+            shard.through(index).runs().forEach(run -> everCommitted.add(run.last().position()));
+            model = model.with(shard.withCommit(index));
+        }
+    }
+
+    private void wrote(Model changed) {
+        model = changed;
+        states.add(changed);
+    }
+
+    void flush() {
+        flushes.add(new Flush(node.store.flush(), states.size() - 1));
+    }
+
+    /** The states that a crash now may leave: every prefix of the writes that includes the synced ones. */
+    List<Model> possibleStates() {
+        long synced = node.store.synced();
+        int durable = flushes.stream().filter(flush -> flush.ticket <= synced).mapToInt(Flush::state).max().orElse(0);
+        return List.copyOf(states.subList(durable, states.size()));
+    }
+
+    /** After a restart: finds which of the states it came back in, and goes on from there. */
+    void resumeFromOneOf(List<Model> possible) {
+        Model found = possible.stream().filter(state -> state.describes(node.recovered, node.store.noteCount()))
+                .findFirst().orElse(null);
+        assertNotNull(found, "the store came back in no state that it was ever in, or lost a synced write");
+        resumeFrom(found);
+    }
+
+    void resumeFrom(Model found) {
+        model = found;
+        node.recovered.forEach((shard, saved) -> {
+            assertTrue(saved.committed().index() == 0 || everCommitted.contains(saved.committed()));
+            model = model.with(model.shard(shard).withCommit(saved.committed().index()));
+        });
+        model.checkRecovered(node.recovered);
+        states.clear();
+        states.add(model);
+        flushes.clear();
+    }
+
+    void checkHealthy() {
+        assertEquals("", node.store.trouble());
+        model.check(node.store);
+    }
+}
