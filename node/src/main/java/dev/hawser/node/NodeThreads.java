@@ -18,12 +18,19 @@ public final class NodeThreads implements AutoCloseable {
     private final EventLoopGroup network;
     private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
     private final EventLoopGroup engines;
+    private final double coresPerNode;
+    private final ExecutorService logWriters;
+    private final ExecutorService housekeeping;
     private final ExecutorService reads;
     private final ExecutorService bulk;
     private final ExecutorService keys = pool("hawser-keys", 1);
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
-    private NodeThreads(int networkThreads, int engineThreads, int cores) {
+    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
+        coresPerNode = (double) cores / nodes;
+        // A writer spends its time waiting for a sync, so writers are not limited to the cores.
+        logWriters = pool("hawser-log", Math.min(nodes, 64));
+        housekeeping = pool("hawser-store", Math.min(nodes, cores));
         network = Sockets.loops("hawser-net", networkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
@@ -34,13 +41,13 @@ public final class NodeThreads implements AutoCloseable {
     public static NodeThreads forOneNode(int networkThreads) {
         int cores = Runtime.getRuntime().availableProcessors();
         return new NodeThreads(networkThreads > 0 ? networkThreads : Math.clamp(cores / 2, 1, 4), cores > 1 ? 1 : 0,
-                cores);
+                cores, 1);
     }
 
     /** For several nodes in one process. They share threads, and nothing that they have verified. */
     public static NodeThreads shared(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores);
+        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes);
     }
 
     /** For sockets. Nothing that runs here may block. */
@@ -61,6 +68,18 @@ public final class NodeThreads implements AutoCloseable {
         return isBulk ? bulk : reads;
     }
 
+    double coresPerNode() {
+        return coresPerNode;
+    }
+
+    Executor logWriters() {
+        return logWriters;
+    }
+
+    Executor housekeeping() {
+        return housekeeping;
+    }
+
     /** For the files of a bundle. */
     Executor keys() {
         return keys;
@@ -68,7 +87,7 @@ public final class NodeThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(reads, bulk, keys).forEach(ExecutorService::close);
+        Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
         Stream.of(engines, network, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS)).toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }

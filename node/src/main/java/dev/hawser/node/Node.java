@@ -1,0 +1,199 @@
+package dev.hawser.node;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.ClientOptions;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Directory;
+import dev.hawser.engine.Engine;
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.storage.LogStore;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreHost;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.ClientPort;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One running node: its store, engine, links and ports. Several can live in one process. */
+public final class Node implements AutoCloseable {
+    private static final int MAX_CLIENT_CONNECTIONS = 16_384;
+    private static final int REVIEW_MINUTES = 4;
+
+    /** What exists before the engine does. */
+    record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
+            RefusalCounts refusals, Consumer<Throwable> died) {}
+
+    private final Deque<AutoCloseable> closers = new ConcurrentLinkedDeque<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Parts parts;
+    private final Wiring wiring;
+    private final Operations operations;
+    private final HawserClient client;
+
+    /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
+    public static Node start(NodeConfig config) throws IOException {
+        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true);
+    }
+
+    /** Starts a node on threads that the caller closes, after the node. */
+    public static Node start(NodeConfig config, NodeThreads threads) throws IOException {
+        return new Node(config, threads, false);
+    }
+
+    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads) throws IOException {
+        if (ownsThreads) {
+            onClose(threads);
+        }
+        Alarms alarms = new Alarms(config.node());
+        try {
+            Bundle bundle = config.bundle();
+            Directory directory = new Directory(bundle.genesis(config.cluster()));
+            KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
+            KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
+            parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
+                    new RefusalCounts(), this::died);
+            wiring = new Wiring(parts, directory, openStore(parts));
+            onClose(parts.loop()::stop);
+            onClose(wiring.links);
+            operations = new Operations(directory, alarms);
+            wiring.keeper.register(operations);
+            client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
+                    ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node()));
+            onClose(client);
+            serve();
+        } catch (IOException | RuntimeException e) {
+            closeAll(alarms);
+            throw e;
+        }
+    }
+
+    private Store openStore(Parts node) throws IOException {
+        NodeConfig config = node.config();
+        Store store = LogStore.open(FileDisk.open(config.data()), config.cluster(), config.node(),
+                StoreSettings.forMemory(config.memoryBytes() / 2),
+                new StoreHost(node.threads().logWriters(), node.threads().housekeeping(), node.loop()::wake));
+        onClose(store);
+        // With its genesis, a data folder can be verified on its own.
+        Path copy = config.data().resolve("genesis");
+        if (!Files.exists(copy) && store.health() == Store.Health.OK) {
+            PrivateFiles.replace(copy, Files.readAllBytes(config.bundle().genesisFile()));
+        }
+        return store;
+    }
+
+    /** Opens the ports. Operations are registered first, so that no caller finds one missing. */
+    private void serve() throws IOException {
+        NodeConfig config = config();
+        ClientPort port = new ClientPort(this::handle, config.memoryBytes() / 4, refusals());
+        onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
+                MAX_CLIENT_CONNECTIONS, port::serve, refusals()));
+        wiring.start();
+        Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,
+                TimeUnit.MINUTES);
+        onClose(() -> reviews.cancel(false));
+    }
+
+    /** Answers a request here, once, on any thread. */
+    public void handle(Request request, Consumer<Reply> reply) {
+        if (request instanceof Request.Call call) {
+            operations.handle(call, reply);
+        } else {
+            wiring.engine.handle(request, reply);
+        }
+    }
+
+    public NodeConfig config() {
+        return parts.config();
+    }
+
+    public Engine engine() {
+        return wiring.engine;
+    }
+
+    public Operations operations() {
+        return operations;
+    }
+
+    /** Reaches the other nodes. It has no credential: use {@code withKey}, or send requests that carry one. */
+    public HawserClient client() {
+        return client;
+    }
+
+    /** The keys in use now. The same object is returned until they change. */
+    public NodeKeys keys() {
+        return parts.keys().current();
+    }
+
+    public NodeThreads threads() {
+        return parts.threads();
+    }
+
+    public RefusalCounts refusals() {
+        return parts.refusals();
+    }
+
+    public Alarms alarms() {
+        return parts.alarms();
+    }
+
+    /** The peers that this node has a link to, and the rank of the key that each showed. */
+    public Map<Integer, Long> linked() {
+        return wiring.links.linked();
+    }
+
+    /** Completes after {@link #close}, or fails with the cause as soon as the node can no longer work. */
+    public CompletableFuture<Void> stopped() {
+        return stopped.copy();
+    }
+
+    /** Has something closed with the node, before all that was added earlier. */
+    public void onClose(AutoCloseable resource) {
+        closers.push(resource);
+    }
+
+    private void died(Throwable cause) {
+        Throwable reported = cause instanceof UncheckedIOException io ? io.getCause() : cause;
+        if (!(reported instanceof IOException)) {
+            cause.printStackTrace();
+        }
+        alarms().raise("stopping: " + (reported instanceof IOException ? reported.getMessage() : reported));
+        // Closing waits for the threads that report deaths. Closed links start the failover at once.
+        Thread.ofPlatform().name("hawser-stop").daemon().start(() -> {
+            stopped.completeExceptionally(Objects.requireNonNull(reported));
+            close();
+        });
+    }
+
+    /** Stops the node. Call it from a thread that is not one of the node's. */
+    @Override
+    public void close() {
+        closeAll(alarms());
+        stopped.complete(null);
+    }
+
+    private synchronized void closeAll(Alarms alarms) {
+        for (AutoCloseable next = closers.poll(); next != null; next = closers.poll()) {
+            try {
+                next.close();
+            } catch (Exception e) {
+                alarms.raise("while stopping: " + e);
+            }
+        }
+    }
+}

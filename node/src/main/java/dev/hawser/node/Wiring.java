@@ -1,0 +1,180 @@
+package dev.hawser.node;
+
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Directory;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.Platform;
+import dev.hawser.engine.Settings;
+import dev.hawser.node.links.LinkHost;
+import dev.hawser.node.links.LinkSettings;
+import dev.hawser.node.links.PeerLinks;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.storage.Store;
+import dev.hawser.transport.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Joins one engine to its threads, links and keys: each side sees the other through this. */
+final class Wiring implements Platform, LinkHost {
+    private static final long LEAST_SILENCE_MILLIS = 1500;
+
+    final PeerLinks links;
+    final Engine engine;
+    final KeyKeeper keeper;
+
+    private final Node.Parts parts;
+    private final Directory directory;
+    private final Store store;
+    private boolean firstBoot;
+
+    /** Binds the peer port and recovers the engine. Nothing runs until {@link #start}. */
+    Wiring(Node.Parts parts, Directory directory, Store store) throws IOException {
+        this.parts = parts;
+        this.directory = directory;
+        this.store = store;
+        NodeConfig config = parts.config();
+        NodeThreads threads = parts.threads();
+        long failureMillis = config.failureTimeout().toMillis();
+        Settings settings = Settings.of(config.node(), failureMillis, config.repairGrace().toMillis(),
+                config.memoryBytes(), threads.coresPerNode());
+        links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
+                settings.pulseMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
+                Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
+                threads.network(), threads.pulses());
+        firstBoot = Files.exists(config.bundle().firstBoot());
+        try {
+            engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
+        } catch (RuntimeException e) {
+            links.close();
+            throw e;
+        }
+        keeper = new KeyKeeper(config.node(), parts.keys(), parts.trust(), directory, links, engine::useSigner,
+                threads.keys(), parts.alarms());
+    }
+
+    void start() {
+        keeper.directoryChanged();
+        links.connect(directory.peersOf(parts.config().node()));
+        links.start();
+        parts.loop().start(this::step);
+    }
+
+    private long step() {
+        long nanos = engine.step();
+        if (store.health() == Store.Health.FAILED) {
+            throw new UncheckedIOException(new IOException(store.trouble()));
+        }
+        links.resume();
+        if (firstBoot && engine.founded()) {
+            firstBoot = false;
+            parts.threads().keys().execute(this::forgetFirstBoot);
+        }
+        return nanos;
+    }
+
+    private void forgetFirstBoot() {
+        Path marker = parts.config().bundle().firstBoot();
+        try {
+            PrivateFiles.delete(marker);
+        } catch (IOException e) {
+            // With the marker in place, a lost disk would pass for a new one.
+            parts.died().accept(new IOException("cannot delete " + marker + "; the bundle must be writable", e));
+        }
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return BufferedRandom.current();
+    }
+
+    @Override
+    public void wake() {
+        parts.loop().wake();
+    }
+
+    @Override
+    public void offload(boolean bulk, Runnable task) {
+        parts.threads().offload(bulk).execute(task);
+    }
+
+    @Override
+    public void send(int node, Frame frame) {
+        links.send(node, frame::write);
+    }
+
+    @Override
+    public boolean hasRoom(int node) {
+        return links.hasRoom(node);
+    }
+
+    @Override
+    public void connect(Map<Integer, String> peers) {
+        links.connect(peers);
+    }
+
+    @Override
+    public void directoryChanged() {
+        keeper.directoryChanged();
+    }
+
+    @Override
+    public void alarm(String message) {
+        parts.alarms().raise(message);
+    }
+
+    @Override
+    public void receive(Peer from, ByteBuffer frame) {
+        engine.receive(from, frame);
+    }
+
+    @Override
+    public boolean backlogged() {
+        return engine.backlogged();
+    }
+
+    @Override
+    public void linked(int node) {
+        engine.linked(node);
+    }
+
+    @Override
+    public byte[] pulse(int to) {
+        return engine.liveness().pulse(to);
+    }
+
+    @Override
+    public void heard(Peer from, ByteBuffer pulse) {
+        engine.liveness().heard(from, pulse);
+    }
+
+    @Override
+    public void lost(int node) {
+        engine.liveness().lost(node);
+    }
+
+    @Override
+    public boolean enlisted() {
+        return directory.topology().hasNode(parts.config().node());
+    }
+
+    @Override
+    public void refused(Refusal refusal) {
+        parts.refusals().accept(refusal);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.hawser.node;
+
+import dev.hawser.api.Reply;
+import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.Genesis;
+import dev.hawser.directory.Order;
+import dev.hawser.directory.Outcome;
+import dev.hawser.engine.NodeReport;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.protocol.log.Id128;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A whole cluster in the test's JVM: real sockets, keys and files, and one set of threads. */
+public final class TestCluster implements AutoCloseable {
+    private final ClusterFounder.Founded founded;
+    private final NodeThreads threads;
+    private final Map<Integer, Node> running = new ConcurrentHashMap<>();
+    private final HawserClient admin;
+
+    /** Founds a cluster in an empty folder, and returns once every shard takes writes. */
+    public static TestCluster start(Path folder, int nodes, int shards) throws IOException {
+        return start(folder, nodes, shards, Map.of());
+    }
+
+    /** {@code settings} are added to each node's configuration. */
+    public static TestCluster start(Path folder, int nodes, int shards, Map<String, String> settings)
+            throws IOException {
+        Map<String, String> all = new HashMap<>(Map.of("memory", "32MiB"));
+        all.putAll(settings);
+        TestCluster cluster = new TestCluster(ClusterFounder.found(folder, LoopbackPorts.specs(nodes), shards,
+                Genesis.DEFAULT_REPLICAS, Genesis.DEFAULT_SETS_PER_NODE, _ -> all));
+        try {
+            for (int id = 1; id <= nodes; id++) {
+                cluster.startNode(id);
+            }
+            cluster.awaitWritable();
+            return cluster;
+        } catch (IOException | RuntimeException | AssertionError e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    private TestCluster(ClusterFounder.Founded founded) {
+        this.founded = founded;
+        threads = NodeThreads.shared(founded.bundles().size());
+        admin = HawserClient.connect(founded.admin()).withTimeout(Duration.ofSeconds(30));
+    }
+
+    public ClusterFounder.Founded founded() {
+        return founded;
+    }
+
+    public Authority authority() {
+        return Authority.of(founded.admin().authorities().getFirst());
+    }
+
+    /** A client with the admin credential, which may read and write every tenant. */
+    public HawserClient admin() {
+        return admin;
+    }
+
+    public Node node(int id) {
+        return Objects.requireNonNull(running.get(id), "node " + id + " is not running");
+    }
+
+    public Collection<Node> nodes() {
+        return running.values();
+    }
+
+    public NodeConfig config(int id) throws IOException {
+        return NodeConfig.load(founded.bundles().get(id - 1).config());
+    }
+
+    public Node startNode(int id) throws IOException {
+        return startNode(config(id));
+    }
+
+    /** Also for a node whose bundle was made after founding. */
+    public Node startNode(NodeConfig config) throws IOException {
+        Node node = Node.start(config, threads);
+        running.put(config.node(), node);
+        return node;
+    }
+
+    public void stopNode(int id) {
+        running.remove(id).close();
+    }
+
+    /** Waits until each shard and the directory have a leader, and every running node has caught up. */
+    public void awaitWritable() {
+        Await.until("every shard takes writes", () -> {
+            List<NodeReport> reports = nodes().stream().map(node -> node.engine().report().join()).toList();
+            return reports.stream().allMatch(NodeReport::ready) && reports.stream()
+                    .flatMap(report -> report.replicas().stream()).filter(NodeReport.ReplicaReport::writable)
+                    .map(NodeReport.ReplicaReport::shard).distinct().count() == founded.genesis().shardCount() + 1;
+        });
+    }
+
+    /** Returns once every running node knows the tenant. */
+    public void createTenant(String name, int width) {
+        order(new Change.CreateTenant(name, Id128.random(ThreadLocalRandom.current()), width, 0));
+        Await.until("all know the tenant",
+                () -> nodes().stream().allMatch(node -> node.engine().directory().tenant(name) != null));
+    }
+
+    /** Has the directory apply changes, signed by the founding authority. */
+    public Outcome order(Change... changes) {
+        return order(authority(), changes);
+    }
+
+    public Outcome order(Authority signer, Change... changes) {
+        Id128 id = Id128.random(ThreadLocalRandom.current());
+        byte[] record = new Order(id, "test", System.currentTimeMillis(), List.of(changes))
+                .sign(founded.genesis().cluster(), signer.epoch(), signer.signingKey());
+        Await.until("the directory's leader takes the order", () -> nodes().stream().anyMatch(
+                node -> node.engine().submit(record).join() instanceof Reply.Appended
+                        || node.engine().directory().outcome(id) != null));
+        return nodes().stream().map(node -> node.engine().directory().outcome(id)).filter(Objects::nonNull).findAny()
+                .orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+        nodes().forEach(Node::close);
+        threads.close();
+    }
+}
