@@ -18,6 +18,9 @@ import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.admin.TenantCreate;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
+import dev.hawser.cli.bench.BenchCommand;
+import dev.hawser.cli.bench.MergeCommand;
+import dev.hawser.cli.bench.PrepareCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,9 @@ final class Commands {
         // Proofs
 
         // Measurement
+        routes.add(new Route("bench", BenchCommand.class));
+        routes.add(new Route("bench prepare", PrepareCommand.class));
+        routes.add(new Route("bench merge", MergeCommand.class));
 
         // Faults
         return routes;
