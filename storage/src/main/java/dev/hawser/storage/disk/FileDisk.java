@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -93,16 +92,22 @@ public final class FileDisk implements Disk {
             return;
         }
         int start = into.position();
-        while (true) {
-            FileChannel channel = reader(name);
-            try {
-                fill(channel, offset, into.position(start));
-                return;
-            } catch (ClosedByInterruptException e) {
-                throw e;
-            } catch (ClosedChannelException e) {
-                // Readers share a channel, which an eviction or another thread's interrupt has closed.
-                readers.remove(name, channel);
+        boolean interrupted = false;
+        try {
+            while (true) {
+                FileChannel channel = reader(name);
+                try {
+                    fill(channel, offset, into.position(start));
+                    return;
+                } catch (ClosedChannelException e) {
+                    // Readers share a channel, which an eviction or any reader's interrupt closes. That is not damage.
+                    interrupted |= Thread.interrupted();
+                    readers.remove(name, channel);
+                }
+            }
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
             }
         }
     }

@@ -1,0 +1,241 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 has 200 committed entries over many segments and snapshots. Shard 1 has only a promise. */
+class DamageTest {
+    private static final Promise VOTED = Runs.promise(0, 3, 2);
+
+    private final Runs runs = new Runs(1);
+    private final List<Run> log = new ArrayList<>();
+    private SteppedStore node;
+
+    @BeforeEach
+    void fill() throws IOException {
+        node = new SteppedStore(1);
+        node.store.save(0, VOTED);
+        node.store.save(1, Promise.FOUNDING);
+        for (int i = 0; i < 200; i++) {
+            append(300);
+            node.store.commit(0, log.size());
+            node.settle();
+        }
+    }
+
+    private void append(int bytes) {
+        log.add(runs.next(0, log.isEmpty() ? Runs.origin(0) : log.getLast().last().position(), bytes));
+        node.store.append(log.getLast());
+    }
+
+    private Run run(int index) {
+        return log.get(index - 1);
+    }
+
+    private long lastIndex() {
+        return Model.last(node.recovered.get(0)).index();
+    }
+
+    private void assertBlank() {
+        assertTrue(node.recovered.values().stream().allMatch(saved -> saved.promise().blank()));
+        for (int index = 1; node.recovered.containsKey(0) && index <= lastIndex(); index++) {
+            assertEquals(run(index).last().position(), node.store.entry(0, index).position());
+        }
+    }
+
+    private void assertIntact() {
+        assertEquals(VOTED, node.recovered.get(0).promise());
+        assertEquals(log.size(), lastIndex());
+        for (int index = 1; index <= log.size(); index++) {
+            assertArrayEquals(Runs.bytes(run(index)), Runs.bytes(node.store.run(0, index)));
+        }
+    }
+
+    @Test
+    void aTornWriteDropsAllEntriesUnderTheSealAndIsNotDamage() throws IOException {
+        Run torn = Runs.of(0, 1, log.getLast().last().position(),
+                List.of(runs.batch("t", 1, 1, 900), runs.batch("t", 2, 1, 900), runs.batch("t", 3, 1, 900)));
+        SimulatedDisk before = node.disk.copy();
+        Set<Long> outcomes = new TreeSet<>();
+        for (int attempt = 0; attempt < 40; attempt++) {
+            node.disk.restore(before);
+            node.start();
+            node.store.save(1, Promise.FOUNDING); // Opens a segment, so that the next write is the run alone.
+            node.settle();
+            node.store.append(torn);
+            node.store.flush();
+            SteppedStore.step(node.writer);
+            node.losePowerAndStart();
+            assertEquals(VOTED, node.recovered.get(0).promise());
+            outcomes.add(lastIndex());
+        }
+        assertEquals(Set.of(200L, 203L), outcomes);
+    }
+
+    @Test
+    void aFlippedBitInTheVeryLastWriteIsDamage() throws IOException {
+        append(300);
+        node.settle();
+        node.damage(run(201));
+        node.losePowerAndStart();
+        assertBlank();
+        assertEquals(200, lastIndex());
+        assertEquals(VOTED.withBlank(true), node.recovered.get(0).promise());
+    }
+
+    @Test
+    void blankLastsUntilThePromiseIsSavedAgainAndOldDamageIsNotCountedTwice() throws IOException {
+        node.damage(run(50));
+        node.disk.delete(Snapshot.FILE);
+        for (int start = 0; start < 3; start++) {
+            node.losePowerAndStart();
+            assertBlank();
+            assertEquals(49, lastIndex());
+            node.tick(start);
+        }
+        log.subList(49, 200).forEach(node.store::append);
+        node.store.save(0, VOTED);
+        node.settle();
+        node.losePowerAndStart();
+        assertIntact();
+        assertTrue(node.recovered.get(1).promise().blank());
+
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertIntact();
+        assertTrue(FolderScan.of(node.disk.copy().mount()).damage().getFirst().known());
+
+        node.damage(run(20));
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertBlank();
+        assertEquals(19, lastIndex());
+    }
+
+    @Test
+    void theLossOfAnySegmentOrOfTheAnchorIsDamage() throws IOException {
+        SimulatedDisk before = node.disk.copy();
+        for (String name : Stream.concat(node.files("log-").stream(), Stream.of("anchor")).toList()) {
+            node.disk.restore(before);
+            node.disk.delete(name);
+            node.start();
+            assertBlank();
+            node.losePowerAndStart();
+            assertBlank();
+        }
+    }
+
+    @Test
+    void aSegmentCutAtAnyBlockIsDamage() throws IOException {
+        SimulatedDisk before = node.disk.copy();
+        for (String name : List.of(node.files("log-").get(3), node.files("log-").getLast())) {
+            for (int size = 0; size < before.contents(name).length; size += Disk.SECTOR_BYTES) {
+                node.disk.restore(before);
+                node.disk.truncate(name, size);
+                node.start();
+                assertBlank();
+                assertTrue(lastIndex() > 20, "what came before the cut is kept");
+            }
+        }
+    }
+
+    @Test
+    void oldDamageIsFoundByAReadAndByTheScrubAndARepairLasts() throws IOException {
+        node.damage(run(50));
+        node.losePowerAndStart();
+        assertEquals(50, assertThrows(DamagedException.class, () -> node.store.entry(0, 50)).index());
+        assertThrows(DamagedException.class, () -> node.store.run(0, 50));
+        assertNotNull(node.store.entry(0, 51));
+        assertFalse(FolderScan.of(node.disk.copy().mount()).damage().getFirst().known());
+        node.tick(20);
+        assertEquals(50, node.store.pollDamage().index());
+        assertNull(node.store.pollDamage());
+
+        assertFalse(node.store.repair(runs.next(0, run(49).last().position(), 300)));
+        assertTrue(node.store.repair(run(50)));
+        assertNotNull(node.store.entry(0, 50));
+        node.tick(40);
+        assertNull(node.store.pollDamage());
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertIntact();
+        assertEquals(List.of(), FolderScan.of(node.disk.mount()).damage());
+    }
+
+    @Test
+    void aLostIndexFileIsRebuiltFromTheLog() throws IOException {
+        node.disk.delete(node.files("index-").getFirst());
+        node.losePowerAndStart();
+        assertIntact();
+        assertEquals(new Store.Head(199, 199), node.store.head(0, Runs.streamKey("s")));
+    }
+
+    @Test
+    void anIndexThatRotsUnderARunningStoreFailsItAndARestartRebuildsIt() throws IOException {
+        node.files("index-").forEach(name -> node.disk.flipBit(name, 0, 0));
+        assertEquals(0, assertThrows(DamagedException.class,
+                () -> IntStream.rangeClosed(1, 200).forEach(index -> node.store.slot(0, index))).index());
+        assertEquals(Store.Health.FAILED, node.store.health());
+        assertTrue(node.store.trouble().contains("restart the node"), node.store.trouble());
+        node.settle();
+        assertEquals(List.of(), node.files(Snapshot.FILE));
+        node.losePowerAndStart();
+        assertIntact();
+    }
+
+    @Test
+    void aDamagedNoteTakesTheLaterOnesWithIt() throws IOException {
+        for (String text : List.of("first note", "second note", "third note")) {
+            node.store.addNote(text.getBytes(StandardCharsets.UTF_8));
+        }
+        node.settle();
+        String segment = node.files("log-").getLast();
+        node.disk.flipBit(segment,
+                SteppedStore.indexOf(node.disk.contents(segment), "second".getBytes(StandardCharsets.UTF_8)), 0);
+        node.losePowerAndStart();
+        assertEquals(1, node.store.noteCount());
+
+        node.store.addNote(new byte[]{2});
+        node.settle();
+        node.losePowerAndStart();
+        assertEquals(2, node.store.noteCount());
+        assertArrayEquals(new byte[]{2}, node.store.note(1));
+    }
+
+    @Test
+    void aCommitMarkNeverCommitsTheRunThatALostOneReplaced() throws IOException {
+        append(300);
+        node.settle();
+        Run replacement = Runs.of(0, 2, run(200).last().position(), List.of(runs.batch("s", 201, 1, 300)));
+        node.store.append(replacement);
+        node.store.commit(0, 201);
+        node.store.append(runs.next(0, replacement.last().position(), 300));
+        node.store.commit(0, 202);
+        node.store.close();
+        node.damage(replacement);
+        node.disk.delete(Snapshot.FILE);
+        node.start();
+        assertBlank();
+        assertEquals(200, node.recovered.get(0).committed().index());
+    }
+}

@@ -1,0 +1,169 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskTroubleTest {
+    private final Runs runs = new Runs(1);
+    private final Map<Integer, Position> last = new HashMap<>();
+    private SteppedStore node;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = new SteppedStore(1);
+    }
+
+    private void append(int shard) {
+        Run run = runs.next(shard, last.getOrDefault(shard, Runs.origin(shard)), 600);
+        node.store.append(run);
+        last.put(shard, run.last().position());
+    }
+
+    private void appendAndCommit(int shard) {
+        append(shard);
+        node.store.commit(shard, last.get(shard).index());
+        node.settle();
+    }
+
+    private boolean isDurable(long ticket) {
+        node.settle();
+        return node.store.synced() >= ticket;
+    }
+
+    @Test
+    void aTicketIsReachedOnlyByItsOwnSyncEvenAfterATruncation() throws IOException {
+        appendAndCommit(0);
+        Position kept = last.get(0);
+        append(0);
+        long first = node.store.flush();
+        SteppedStore.step(node.writer);
+        assertTrue(node.store.synced() < first, "written is not synced");
+
+        node.store.append(Runs.of(0, 2, kept, List.of(runs.batch("s", 2, 1, 10))));
+        long second = node.store.flush();
+        SteppedStore.step(node.writer);
+        assertTrue(first <= node.store.synced() && node.store.synced() < second);
+        assertTrue(node.store.backlogBytes() > 0);
+        node.losePowerAndStart();
+        assertEquals(last.get(0), Model.last(node.recovered.get(0)));
+    }
+
+    @Test
+    void aFailedSyncIsNeverRetried() {
+        appendAndCommit(0);
+        long before = node.store.synced();
+        node.disk.failNextSync();
+        node.store.save(0, Runs.promise(0, 2, 1));
+        node.tick(3);
+        assertEquals(before, node.store.synced());
+        assertEquals(Store.Health.FAILED, node.store.health());
+        assertTrue(node.store.trouble().contains("Input/output error"), node.store.trouble());
+    }
+
+    @Test
+    void aFillingDiskIsReportedWhileSmallRecordsStillFit() {
+        node.disk.setCapacity(100_000);
+        while (node.store.health() == Store.Health.OK) {
+            appendAndCommit(0);
+        }
+        assertEquals(Store.Health.FULL, node.store.health());
+        assertTrue(node.store.trouble().contains("is full"), node.store.trouble());
+        node.store.save(0, Runs.promise(0, 2, 1));
+        assertTrue(isDurable(node.store.flush()));
+
+        node.disk.setCapacity(Long.MAX_VALUE);
+        node.tick(1);
+        assertEquals(Store.Health.OK, node.store.health());
+    }
+
+    @Test
+    void theBallastLetsAVoteThroughWhenSomethingElseFillsTheDisk() throws IOException {
+        appendAndCommit(0);
+        node.disk.setCapacity(node.disk.usedBytes());
+        node.start();
+        node.store.save(0, Runs.promise(0, 2, 1));
+        assertTrue(isDurable(node.store.flush()));
+        assertEquals(Store.Health.FULL, node.store.health());
+    }
+
+    @Test
+    void aStoreRebuildsItsIndexOnAFullDiskAndWritesAgainWhenSpaceReturns() throws IOException {
+        IntStream.range(0, 100).forEach(_ -> appendAndCommit(0));
+        node.disk.delete(Snapshot.FILE);
+        node.disk.setCapacity(0);
+        node.losePowerAndStart();
+        assertEquals(Store.Health.FULL, node.store.health());
+        assertNotNull(node.store.entry(0, 1));
+        node.store.save(0, Runs.promise(0, 2, 1));
+        long ticket = node.store.flush();
+        node.tick(2);
+        assertTrue(node.store.synced() < ticket);
+
+        node.disk.setCapacity(Long.MAX_VALUE);
+        node.tick(1);
+        assertTrue(isDurable(ticket));
+        assertEquals(Store.Health.OK, node.store.health());
+        assertEquals(0, node.store.backlogBytes());
+        node.losePowerAndStart();
+        assertEquals(Runs.promise(0, 2, 1), node.recovered.get(0).promise());
+    }
+
+    @Test
+    void aDroppedShardsSpaceComesBackAndItsRecordsDoNot() throws IOException {
+        for (int i = 0; i < 400; i++) {
+            appendAndCommit(i % 8 == 0 ? 0 : 1);
+        }
+        node.store.save(0, Promise.FOUNDING);
+        long before = logBytes();
+        node.store.drop(1);
+        last.remove(1);
+        appendAndCommit(1);
+        node.tick(10);
+        assertTrue(logBytes() < before / 3, logBytes() + " of " + before);
+
+        for (int start = 0; start < 2; start++) {
+            assertEquals(new Store.Head(1, 1), node.store.head(1, Runs.streamKey("s")));
+            assertEquals(0, node.store.findVersion(1, Runs.streamKey("s"), 2));
+            assertNull(node.store.slot(1, 2));
+            IntStream.rangeClosed(1, 50).forEach(index -> assertEquals(index, node.store.entry(0, index).index()));
+            node.disk.delete(Snapshot.FILE);
+            node.losePowerAndStart();
+            assertEquals(Promise.FOUNDING, node.recovered.get(0).promise());
+        }
+    }
+
+    @Test
+    void replacedRunsGiveTheirSpaceBack() {
+        IntStream.range(0, 200).forEach(_ -> append(0));
+        node.settle();
+        long before = logBytes();
+        node.store.append(Runs.control(0, 2, Runs.origin(0)));
+        node.tick(10);
+        assertTrue(logBytes() < before / 3, logBytes() + " of " + before);
+    }
+
+    private long logBytes() {
+        return node.files("log-").stream().mapToLong(name -> node.disk.contents(name).length).sum();
+    }
+
+    @Test
+    void anIdleShardsCommitIsRecordedByTicks() throws IOException {
+        appendAndCommit(0);
+        node.tick(2);
+        node.losePowerAndStart();
+        assertEquals(last.get(0), node.recovered.get(0).committed());
+    }
+}

@@ -1,0 +1,220 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real files and real threads. */
+@Timeout(120)
+class FileStoreTest {
+    private static final StoreSettings SMALL = new StoreSettings(64 << 10, 16 << 10, 64 << 10, 256 << 10, 128, 3,
+            1 << 20, 1 << 20, 256 << 10, 2);
+
+    @TempDir
+    Path folder;
+    private final ExecutorService pool = Executors.newFixedThreadPool(2);
+    private final Semaphore progress = new Semaphore(0);
+    private final Runs runs = new Runs(1);
+
+    @AfterEach
+    void stopPool() {
+        pool.close();
+    }
+
+    private Store open(Disk disk, Hash cluster, int node) throws IOException {
+        return LogStore.open(disk, cluster, node, SMALL, new StoreHost(pool, pool, progress::release));
+    }
+
+    private Store open() throws IOException {
+        return open(FileDisk.open(folder), Runs.CLUSTER, 1);
+    }
+
+    private void sync(Store store) {
+        for (long ticket = store.flush(); store.synced() < ticket;) {
+            assertEquals("", store.trouble());
+            progress.acquireUninterruptibly();
+        }
+    }
+
+    private void fill(Store store, int entries) {
+        Position last = Runs.origin(0);
+        store.save(0, Promise.FOUNDING);
+        for (int index = 1; index <= entries; index++) {
+            Run run = runs.next(0, last, index % 500 == 0 ? 1 << 20 : 500);
+            last = run.last().position();
+            store.append(run);
+            store.commit(0, index);
+            if (index % 50 == 0) {
+                store.tick();
+                sync(store);
+            }
+        }
+    }
+
+    private static void assertRefused(String expected, Executable opening) {
+        String message = assertThrows(IOException.class, opening).getMessage();
+        assertTrue(message.contains(expected), message);
+    }
+
+    @Test
+    void aReaderThatSeesAHeadFindsAllBehindItWhileFilesAreWrittenAndMerged() throws IOException {
+        Id128 stream = Runs.streamKey("s");
+        try (Store store = open()) {
+            AtomicBoolean writing = new AtomicBoolean(true);
+            List<CompletableFuture<Void>> readers = IntStream.range(0, 2).mapToObj(SplittableRandom::new)
+                    .map(random -> CompletableFuture.runAsync(() -> {
+                        for (long newest = 0; writing.get();) {
+                            Store.Head head = store.head(0, stream);
+                            assertTrue(head.version() >= newest);
+                            newest = head.version();
+                            long version = Math.max(0, newest - (random.nextBoolean() ? 0 : random.nextLong(2000)));
+                            assertEquals(version, store.findVersion(0, stream, version));
+                            if (version > 0) {
+                                Batch batch = (Batch) store.entry(0, version).body();
+                                assertEquals(version, store.findEvent(0, batch.draft().eventKeys().getFirst()));
+                            }
+                        }
+                    }, task -> Thread.ofPlatform().start(task))).toList();
+            try {
+                fill(store, 10_000);
+            } finally {
+                writing.set(false);
+            }
+            readers.forEach(CompletableFuture::join);
+        }
+        try (Store store = open()) {
+            assertEquals(10_000, store.takeRecovered().get(0).committed().index());
+            assertEquals(new Store.Head(10_000, 10_000), store.head(0, stream));
+        }
+    }
+
+    @Test
+    void writesDoNotWaitForAStalledDisk() throws IOException {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        try (Store store = open(disk.mount(), Runs.CLUSTER, 1)) {
+            disk.stallSyncs(true);
+            Position last = Runs.origin(0);
+            for (int index = 1; index <= 500; index++) {
+                Run run = runs.next(0, last, 1000);
+                last = run.last().position();
+                store.append(run);
+                store.commit(0, index);
+                store.flush();
+            }
+            assertEquals(0, store.synced());
+            assertNotNull(store.entry(0, 1));
+            disk.stallSyncs(false);
+            sync(store);
+        }
+    }
+
+    @Test
+    void anInterruptedReaderDoesNotSpoilOtherReads() throws IOException {
+        try (Store store = open()) {
+            fill(store, 400);
+            assertNotNull(store.entry(0, 1));
+            Thread.currentThread().interrupt();
+            assertNotNull(store.entry(0, 1));
+            assertTrue(Thread.interrupted());
+            assertNotNull(store.entry(0, 2));
+        }
+    }
+
+    @Test
+    void aFolderInUseIsRefusedByName() throws IOException {
+        try (Store store = open()) {
+            assertRefused(folder.toRealPath() + " is in use", this::open);
+            assertRefused("is in use", () -> FileDisk.openForReading(folder));
+            fill(store, 50);
+        }
+        open().close();
+    }
+
+    @Test
+    void anotherNodesOrClustersFolderIsRefusedAndLeftAsItWas() throws IOException {
+        open().close();
+        assertRefused("belongs to node 1, and this is node 2", () -> open(FileDisk.open(folder), Runs.CLUSTER, 2));
+        assertRefused("belongs to cluster " + Runs.CLUSTER, () -> open(FileDisk.open(folder), Hash.ZERO, 1));
+        open().close();
+    }
+
+    @Test
+    void aNewerFormatIsRefused() throws IOException {
+        open().close();
+        ByteBuffer anchor = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("anchor")));
+        anchor.putInt(8, 2).putInt(124, Checksums.crc(anchor, 0, 124));
+        Files.write(folder.resolve("anchor"), anchor.array());
+        assertRefused("is in format 2", this::open);
+    }
+
+    @Test
+    void aMissingFolderOpensEmptyAndOtherFilesAreLeftAlone() throws IOException {
+        Path data = folder.resolve("new folder/data");
+        try (Store store = open(FileDisk.open(data), Runs.CLUSTER, 1)) {
+            assertEquals(Map.of(), store.takeRecovered());
+        }
+        Files.writeString(data.resolve("genesis"), "kept");
+        open(FileDisk.open(data), Runs.CLUSTER, 1).close();
+        assertEquals("kept", Files.readString(data.resolve("genesis")));
+    }
+
+    @Test
+    void anOfflineScanChangesNothing() throws IOException {
+        try (Store store = open()) {
+            fill(store, 600);
+        }
+        Map<Path, Integer> before = fingerprint();
+        List<Long> indexes = new ArrayList<>();
+        try (Disk disk = FileDisk.openForReading(folder)) {
+            FolderScan scan = FolderScan.of(disk);
+            assertEquals(Runs.CLUSTER, scan.cluster());
+            scan.forEachRun((run, committed) -> indexes.add(committed ? run.last().index() : -1));
+        }
+        assertEquals(IntStream.rangeClosed(1, 600).asLongStream().boxed().toList(), indexes);
+        assertEquals(before, fingerprint());
+    }
+
+    private Map<Path, Integer> fingerprint() throws IOException {
+        Map<Path, Integer> files = new TreeMap<>();
+        try (Stream<Path> paths = Files.list(folder)) {
+            for (Path path : paths.toList()) {
+                files.put(path, Arrays.hashCode(Files.readAllBytes(path)));
+            }
+        }
+        return files;
+    }
+}

@@ -1,0 +1,107 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whatever happens to a stopped node's files, it loses nothing in silence, and goes on once its peers refill it. */
+class RotModelTest {
+    @ParameterizedTest
+    @MethodSource("dev.hawser.storage.CrashModelTest#seeds")
+    void damageIsEitherRepairedOrAdmitted(long seed) throws IOException {
+        Workload work = new Workload(seed);
+        SteppedStore node = work.node;
+        for (int round = 0; round < 6; round++) {
+            work.run(500);
+            node.tick(work.random.nextInt(3));
+            node.store.close();
+            for (int faults = work.random.nextInt(1, 4); faults > 0; faults--) {
+                harm(node.disk, work.random);
+            }
+            node.start();
+            while (!refill(work)) {
+                node.settle();
+                node.start();
+            }
+            work.checkHealthy();
+            node.store.close();
+            if (work.random.nextBoolean()) {
+                node.disk.delete(Snapshot.FILE);
+            }
+            node.start();
+            while (!refill(work)) {
+                node.settle();
+                node.start();
+            }
+        }
+    }
+
+    private static void harm(SimulatedDisk disk, SplittableRandom random) {
+        String name = disk.names().get(random.nextInt(disk.names().size()));
+        switch (random.nextInt(8)) {
+            case 0 -> disk.delete(name);
+            case 1 -> disk.truncate(name, random.nextInt(disk.contents(name).length + 1));
+            default -> disk.flipRandomBit();
+        }
+    }
+
+    /** Plays the peers. Returns false if the store has found its index damaged and needs a restart. */
+    private static boolean refill(Workload work) {
+        SteppedStore node = work.node;
+        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.promise().blank());
+        if (!admitsLoss) {
+            assertTrue(work.model.describes(node.recovered, work.model.notes().size()), "a loss went unnoticed");
+        }
+        node.recovered.keySet().stream().filter(shard -> !work.model.shards().containsKey(shard))
+                .forEach(node.store::drop);
+        work.model.shards().values().forEach(shard -> refill(node.store, shard, node.recovered.get(shard.number())));
+        List<byte[]> notes = work.model.notes();
+        notes.subList(node.store.noteCount(), notes.size()).forEach(node.store::addNote);
+        node.settle();
+        try {
+            work.model.shards().values().forEach(shard -> shard.runs().forEach(run -> repair(node.store, run)));
+            work.model.check(node.store);
+        } catch (DamagedException e) {
+            assertEquals(0, e.index());
+        }
+        return node.store.health() == Store.Health.OK;
+    }
+
+    private static void refill(Store store, Model.Shard shard, SavedReplica saved) {
+        Set<Position> known = new HashSet<>(List.of(Runs.origin(shard.number())));
+        shard.runs().forEach(run -> known.add(run.last().position()));
+        long held = 0;
+        if (saved != null && known.contains(Model.last(saved))) {
+            held = Model.last(saved).index();
+        } else if (saved != null) {
+            store.drop(shard.number()); // A lost record has brought back replaced runs, or a dropped replica.
+        }
+        for (Run run : shard.runs()) {
+            if (run.first().index() > held) {
+                store.append(run);
+            }
+        }
+        store.commit(shard.number(), shard.committed());
+        store.save(shard.number(), shard.promise());
+    }
+
+    private static void repair(Store store, Run run) {
+        try {
+            assertArrayEquals(Runs.bytes(run), Runs.bytes(store.run(run.shard(), run.first().index())));
+        } catch (DamagedException e) {
+            assertTrue(store.repair(run));
+        }
+    }
+}

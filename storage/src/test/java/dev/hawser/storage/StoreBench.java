@@ -1,0 +1,192 @@
+package dev.hawser.storage;
+
+import dev.hawser.api.Event;
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.storage.disk.FileDisk;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Loads stores as an event loop would, and prints what it cost. {@code docs/storage.md} has the commands. It ends
+ * without closing them, so a second run on the same folder times a restart after a crash.
+ */
+final class StoreBench implements Runnable {
+    private static final int STORES = Integer.getInteger("stores", 1);
+    private static final int RATE = Integer.getInteger("rate", 100_000);
+    private static final int SECONDS = Integer.getInteger("seconds", 8);
+    private static final int WARMUP_SECONDS = Integer.getInteger("warmup", 2);
+    private static final int BYTES = Integer.getInteger("bytes", 2048);
+    private static final int SHARDS = Integer.getInteger("shards", 4096);
+    private static final int STREAMS = Integer.getInteger("streams", 4_000_000);
+    private static final long MEMORY_BYTES = Long.getLong("memoryMiB", 512) << 20;
+    private static final long MOST_BACKLOG_BYTES = 32 << 20;
+
+    private record Flush(long ticket, long dueNanos, List<Run> runs) {}
+
+    /** Nanoseconds, as samples and as a mean for each item. */
+    private static final class Timer {
+        private final List<Long> samples = new ArrayList<>();
+        private long items;
+
+        void add(long nanos, int count) {
+            samples.add(nanos);
+            items += count;
+        }
+
+        String mean() {
+            return "%.2f us".formatted(samples.stream().mapToLong(Long::longValue).sum() / 1e3 / items);
+        }
+
+        String spread() {
+            long[] sorted = samples.stream().mapToLong(Long::longValue).sorted().toArray();
+            return "p50 %.2f p99 %.2f max %.1f ms".formatted(sorted[sorted.length / 2] / 1e6,
+                    sorted[(int) (sorted.length * 0.99)] / 1e6, sorted[sorted.length - 1] / 1e6);
+        }
+    }
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final byte[] payload = new byte[BYTES];
+    private final Position[] last = new Position[SHARDS];
+    private final Queue<Flush> unsynced = new ArrayDeque<>();
+    private final Map<String, Timer> timers = new HashMap<>();
+    private final Thread loop = new Thread(this);
+    private final Store store;
+    private long sent;
+
+    private StoreBench(Path folder) throws IOException {
+        random.nextBytes(payload);
+        long start = System.nanoTime();
+        store = LogStore.open(FileDisk.open(folder), Runs.CLUSTER, 1, StoreSettings.forMemory(MEMORY_BYTES),
+                new StoreHost(executor("writer"), executor("background"), () -> LockSupport.unpark(loop)));
+        Map<Integer, SavedReplica> recovered = store.takeRecovered();
+        Arrays.setAll(last,
+                shard -> recovered.containsKey(shard) ? Model.last(recovered.get(shard)) : Runs.origin(shard));
+        if (!recovered.isEmpty()) {
+            System.out.printf("opened %,d entries in %.2f s%n", Arrays.stream(last).mapToLong(Position::index).sum(),
+                    (System.nanoTime() - start) / 1e9);
+        }
+    }
+
+    private static ExecutorService executor(String name) {
+        return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+    }
+
+    public static void main(String[] args) throws IOException, InterruptedException {
+        List<StoreBench> benches = new ArrayList<>();
+        for (int i = 0; i < STORES; i++) {
+            benches.add(new StoreBench(Path.of(args[0], "store" + i)));
+        }
+        if (SECONDS == 0) {
+            return;
+        }
+        benches.forEach(bench -> bench.loop.start());
+        Map<String, Timer> all = new HashMap<>();
+        for (StoreBench bench : benches) {
+            bench.loop.join();
+            bench.timers.forEach((name, timer) -> {
+                all.computeIfAbsent(name, _ -> new Timer()).samples.addAll(timer.samples);
+                all.get(name).items += timer.items;
+            });
+        }
+        long sent = benches.stream().mapToLong(bench -> bench.sent).sum();
+        System.out.printf("%,d runs/s a store; sync %s%n", all.get("sync").items / STORES / SECONDS,
+                all.get("sync").spread());
+        System.out.printf("append %s, commit %s (a flush's: %s), head + new id %s, read %s%n", all.get("append").mean(),
+                all.get("commit").mean(), all.get("commit").spread(), all.get("lookup").mean(), all.get("read").mean());
+        System.gc();
+        System.out.printf("CPU a run: writer %.2f us, background %.2f us; live heap %d MiB%n",
+                cpuMicros("writer") / sent,
+                cpuMicros("background") / sent,
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        benches.forEach(bench -> System.out.print(bench.store.trouble()));
+    }
+
+    private static double cpuMicros(String threadName) {
+        return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().equals(threadName))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())).sum()
+                / 1e3;
+    }
+
+    @Override
+    public void run() {
+        int perFlush = Math.max(1, RATE / 2000);
+        long start = System.nanoTime();
+        long second = 0;
+        for (long now = start; second < WARMUP_SECONDS + SECONDS; now = System.nanoTime()) {
+            commitSynced();
+            long due = start + sent * 1_000_000_000 / RATE;
+            if (now - start > (second + 1) * 1_000_000_000) {
+                store.tick();
+                if (++second == WARMUP_SECONDS) {
+                    timers.clear();
+                }
+            } else if (due > now || store.backlogBytes() > MOST_BACKLOG_BYTES) {
+                LockSupport.parkNanos(Math.max(due - now, 100_000));
+            } else {
+                List<Run> runs = Stream.generate(this::nextRun).limit(perFlush).toList();
+                time("lookup", runs.subList(0, Math.ceilDiv(perFlush, 5)), this::lookUp);
+                time("append", runs, store::append);
+                unsynced.add(new Flush(store.flush(), System.nanoTime(), runs));
+                sent += perFlush;
+            }
+        }
+    }
+
+    private void commitSynced() {
+        while (!unsynced.isEmpty() && unsynced.peek().ticket <= store.synced()) {
+            Flush flush = unsynced.remove();
+            timer("sync").add(System.nanoTime() - flush.dueNanos, flush.runs.size());
+            time("commit", flush.runs, run -> store.commit(run.shard(), run.last().index()));
+            time("read", flush.runs.subList(0, Math.ceilDiv(flush.runs.size(), 5)),
+                    run -> Objects.requireNonNull(store.entry(run.shard(), run.last().index())));
+        }
+    }
+
+    private Run nextRun() {
+        int stream = random.nextInt(STREAMS);
+        int shard = stream % SHARDS;
+        Draft draft = new Draft(Runs.TENANT, "tenant", "stream-" + stream, Id128.ZERO,
+                List.of(Event.binary(Long.toHexString(random.nextLong()), "", payload)));
+        Run run = Runs.of(shard, 1, last[shard], List.of(new Batch(last[shard].index() + 1, 0, draft)));
+        last[shard] = run.last().position();
+        return run;
+    }
+
+    /** What a leader asks before an append. A node leads a fifth of its shards. */
+    private void lookUp(Run run) {
+        Draft draft = ((Batch) run.first().body()).draft();
+        Invariant.check(store.findEvent(run.shard(), draft.eventKeys().getFirst()) == 0
+                && store.head(run.shard(), draft.streamKey()).index() < run.first().index(), "the event is new");
+    }
+
+    private void time(String name, List<Run> runs, Consumer<Run> action) {
+        long start = System.nanoTime();
+        runs.forEach(action);
+        timer(name).add(System.nanoTime() - start, runs.size());
+    }
+
+    private Timer timer(String name) {
+        return timers.computeIfAbsent(name, _ -> new Timer());
+    }
+}
