@@ -7,6 +7,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
+import dev.hawser.node.admin.AdminOperations;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
@@ -99,6 +100,7 @@ public final class Node implements AutoCloseable {
 
     /** Opens the ports. Operations are registered first, so that no caller finds one missing. */
     private void serve() throws IOException {
+        AdminOperations.register(this);
         NodeConfig config = config();
         ClientPort port = new ClientPort(this::handle, config.memoryBytes() / 4, refusals());
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),

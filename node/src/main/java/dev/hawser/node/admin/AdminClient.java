@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The calling side of {@code AdminOperations}. It works over any client that has an admin credential. */
+/** The calling side of {@link AdminOperations}. It works over any client that has an admin credential. */
 public final class AdminClient {
     static final String STATUS = "status";
     static final String DIRECTORY = "directory";

@@ -1,0 +1,128 @@
+package dev.hawser.node.admin;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.Credential;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Order;
+import dev.hawser.directory.OrderRefusedException;
+import dev.hawser.directory.Outcome;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.NodeReport;
+import dev.hawser.node.Node;
+import dev.hawser.node.Operations;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
+public final class AdminOperations {
+    private static final int PAGE_ITEMS = 8192;
+    private static final long PROCESS = new SecureRandom().nextLong();
+
+    private final Node node;
+    private final Engine engine;
+    private final Directory directory;
+
+    private AdminOperations(Node node) {
+        this.node = node;
+        engine = node.engine();
+        directory = engine.directory();
+    }
+
+    public static void register(Node node) {
+        AdminOperations admin = new AdminOperations(node);
+        Operations operations = node.operations();
+        operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()));
+        operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write));
+        operations.registerForAdmins(AdminClient.VERSION,
+                (_, _) -> result(out -> out.number(admin.directory.version())));
+        operations.registerForAdmins(AdminClient.GENESIS,
+                (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
+        operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
+        operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
+        operations.registerForAdmins(AdminClient.TENANTS, (_, call) -> page(call, admin.directory.tenants()
+                .map(tenant -> new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond())),
+                TenantInfo::name, TenantInfo::write));
+        operations.registerForAdmins(AdminClient.CREDENTIALS, (_, call) -> page(call, admin.directory.credentials()
+                .map(each -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label())),
+                Credential::name, Credential::write));
+        operations.registerForAdmins(AdminClient.AUDIT,
+                (_, call) -> page(call, admin.directory.audit(), AdminClient::auditKey, Outcome::write));
+    }
+
+    private NodeStatus status() throws InterruptedException, ExecutionException {
+        NodeReport report = engine.report().get();
+        long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+        Map<String, Long> byReason = new TreeMap<>(node.refusals().byCode());
+        Map<Integer, Long> bySender = new TreeMap<>();
+        for (NodeReport.Rejected rejected : report.rejected()) {
+            byReason.merge(rejected.reason().code(), rejected.count(), Long::sum);
+            bySender.merge(rejected.sender(), rejected.count(), Long::sum);
+        }
+        List<String> alarms = Stream.of(List.of(report.diskTrouble()), report.alarms(), node.alarms().recent())
+                .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();
+        return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
+                cpuNanos, report.electionsWon(), report.unreachable(), byReason, bySender, alarms,
+                report.replicas().stream().map(ReplicaStatus::of).toList());
+    }
+
+    private DirectoryView view() {
+        return new DirectoryView(node.config().node(), directory.version(), directory.tenantCount(),
+                directory.topology());
+    }
+
+    private Reply order(byte[] record) throws InterruptedException, ExecutionException {
+        Order order;
+        try {
+            order = directory.openOrder(record);
+        } catch (OrderRefusedException refusal) {
+            // Only the leader refuses: any other node may not have heard of a new authority yet.
+            boolean leads = engine.report().get().replicas().stream()
+                    .anyMatch(replica -> replica.shard() == Shards.DIRECTORY && replica.writable());
+            return Reply.Failure.of(leads ? ErrorCode.FORBIDDEN : ErrorCode.BEHIND,
+                    String.valueOf(refusal.getMessage()));
+        }
+        if (directory.outcome(order.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
+                && directory.outcome(order.id()) == null) {
+            return failure;
+        }
+        Outcome outcome = directory.outcome(order.id());
+        return outcome == null
+                ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
+                : result(outcome::write);
+    }
+
+    private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {
+        return engine.vouch(WireReader.whole(body, Vouch::read)).get();
+    }
+
+    /** The first items, in order of their keys, after the key that the call names. */
+    private static <T> Reply page(Request.Call call, Stream<T> items, Function<T, String> key,
+            BiConsumer<T, WireWriter> write) {
+        String after = WireReader.whole(call.body(), WireReader::string);
+        List<T> page = items.map(item -> Map.entry(key.apply(item), item))
+                .filter(each -> each.getKey().compareTo(after) > 0).sorted(Map.Entry.comparingByKey()).limit(PAGE_ITEMS)
+                .map(Map.Entry::getValue).toList();
+        return result(out -> out.list(page, write));
+    }
+
+    private static Reply result(Consumer<WireWriter> write) {
+        WireWriter out = new WireWriter();
+        write.accept(out);
+        return new Reply.Result(out.toBytes());
+    }
+}

@@ -1,0 +1,108 @@
+package dev.hawser.node.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.directory.AuthorityKey;
+import dev.hawser.directory.Genesis;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.Topology;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.wire.WireReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+    private final Map<Integer, Standing> standings = new HashMap<>();
+    private final Set<Integer> down = new HashSet<>();
+    private Topology topology = topology(5, 8);
+
+    private static Topology topology(int nodes, int shards) {
+        List<NodeSpec> specs = IntStream.rangeClosed(1, nodes)
+                .mapToObj(id -> new NodeSpec(id, "z" + id % 5, "n:1", "n:2", "n:3")).toList();
+        return Genesis.create(specs, shards, AuthorityKey.first(new VerifyingKey(Hash.ZERO), new byte[0]), Id128.ZERO)
+                .topology();
+    }
+
+    /** Each shard is led by its first sure member, if a majority is sure. */
+    private ClusterStatus status() {
+        Predicate<Integer> sure = node -> !down.contains(node) && !standings.containsKey(node);
+        Map<Integer, NodeStatus> reports = new HashMap<>();
+        for (NodeSpec node : topology.active()) {
+            List<ReplicaStatus> replicas = topology.hostedShards(node.id()).stream().map(shard -> {
+                List<Integer> voters = topology.placement(shard).current();
+                List<Integer> able = voters.stream().filter(sure).toList();
+                int leader = able.size() > voters.size() / 2 ? able.getFirst() : 0;
+                return new ReplicaStatus(shard, leader, 1, standings.getOrDefault(node.id(), Standing.SURE),
+                        leader == node.id(), Roster.founding(voters), 1, 1);
+            }).toList();
+            NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, List.of(),
+                    Map.of("malformed", 2L), Map.of(3, 2L), List.of(), replicas);
+            reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
+        }
+        reports.keySet().removeAll(down);
+        return new ClusterStatus(new DirectoryView(1, 0, 0, topology), reports,
+                down.stream().collect(Collectors.toMap(node -> node, _ -> "connection refused")));
+    }
+
+    private void restart(Standing standing, Integer... nodes) {
+        Stream.of(nodes).forEach(node -> standings.put(node, standing));
+    }
+
+    @Test
+    void aHealthyClusterHasNoFindings() {
+        assertEquals(List.of(), status().findings());
+        assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void aMinorityDownIsAWarningAndMakesTheRestIndispensable() {
+        down.addAll(List.of(4, 5));
+        assertEquals(List.of(Finding.Level.WARNING), status().findings().stream().map(Finding::level).toList());
+        assertEquals("the directory and shards 0-7", Names.shards(status().shardsNeeding(Set.of(3))));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(4)));
+    }
+
+    @Test
+    void aRestartWithOneMemberAwayNamesItAndTheCommand() {
+        restart(Standing.UNSURE, 1, 2, 3, 4);
+        down.add(5);
+        assertEquals(new Finding(Finding.Level.DOWN,
+                "No writes to the directory and shards 0-7: no answer from node 5; nodes 1-4 restarted and unsure.",
+                "Start node 5. Failing that, and if no disk of nodes 1-4 was restored from a copy, run"
+                        + " `hawser node vouch 1 2 3 4`."),
+                status().findings().getFirst());
+    }
+
+    @Test
+    void lossIsOfferedOnlyWhenNothingElseWillDo() {
+        restart(Standing.BLANK, 1, 2);
+        restart(Standing.UNSURE, 3, 4, 5);
+        assertFalse(status().findings().toString().contains("--accept-loss"));
+        restart(Standing.BLANK, 3);
+        assertTrue(status().findings().getFirst().advice().endsWith("`hawser node vouch --accept-loss 1 2 3`."));
+    }
+
+    @Test
+    void halfOfSixHundredNodesDownStillFitsAScreen() {
+        topology = topology(600, 4096);
+        new SplittableRandom(1).ints(400, 1, 601).forEach(down::add);
+        List<Finding> findings = status().findings();
+        assertEquals(7, findings.size());
+        findings.forEach(finding -> assertTrue(finding.what().length() < 200, finding.what()));
+    }
+}
