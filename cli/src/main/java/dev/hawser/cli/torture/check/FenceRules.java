@@ -1,0 +1,63 @@
+package dev.hawser.cli.torture.check;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.cli.torture.history.Call;
+import dev.hawser.cli.torture.history.Line;
+import java.util.List;
+
+/** Checks that nodes with no majority behind them gave no answer that needs one. */
+final class FenceRules {
+    private final List<Line.Fence> fences;
+    private final Violations violations;
+
+    FenceRules(List<Line.Fence> fences, Violations violations) {
+        this.fences = fences;
+        this.violations = violations;
+    }
+
+    void check(StreamLog log) {
+        for (Line.Append append : log.appends) {
+            Call call = append.call();
+            if (call.ok() || call.failedWith(ErrorCode.VERSION_CONFLICT) || call.failedWith(ErrorCode.ID_CONFLICT)) {
+                needsMajority(call, append);
+            }
+        }
+        for (Line.Read read : log.reads) {
+            if (read.call().ok() && read.query().token() == null) {
+                needsMajority(read.call(), read);
+            }
+        }
+        for (Line.Fence fence : fences) {
+            if (fence.kind() == Line.Fence.Kind.NO_SYNC) {
+                log.slots.values().forEach(slot -> needsSync(fence, slot, log));
+            }
+        }
+    }
+
+    private void needsMajority(Call call, Line line) {
+        for (Line.Fence fence : fences) {
+            if (behind(fence, call)) {
+                violations.add(
+                        fence.kind() == Line.Fence.Kind.MINORITY ? Rule.MINORITY_ANSWERED : Rule.REMOVED_ANSWERED,
+                        fence, line);
+            }
+        }
+    }
+
+    /** Whether the call was wholly to a fenced node. A removed one is not cut off, so it may pass HTTP requests on. */
+    static boolean behind(Line.Fence fence, Call call) {
+        return call.start() > fence.start() && call.end() < fence.end() && fence.nodes().contains(call.node())
+                && switch (fence.kind()) {
+                    case MINORITY -> true;
+                    case REMOVED -> call.via() == Call.Via.DIRECT;
+                    case NO_SYNC -> false;
+                };
+    }
+
+    private void needsSync(Line.Fence fence, StreamLog.Slot slot, StreamLog log) {
+        if (slot.witness.end() > fence.start() && slot.witness.end() < fence.end()
+                && log.attemptsWith(slot.item.id()).stream().allMatch(sent -> sent.call().start() > fence.start())) {
+            violations.add(Rule.UNSYNCED, log.name, slot.item, slot.witness, fence);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.hawser.cli.torture.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.ShardRange;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history: something that a client or an operator did, and what it saw. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "line")
+public sealed interface Line {
+    /** A load process begins. */
+    record Start(int source, long at, String cluster, long seed) implements Line {}
+
+    /** It has finished its audit. A history without this line was cut short. */
+    record End(int source, long at) implements Line {}
+
+    record Tenant(String name, ShardRange shards) implements Line {}
+
+    /** {@code version} is that of the last event, or the stream's in a version conflict. */
+    record Append(Call call, StreamName stream, long expected, List<Item> items, long version, boolean duplicate,
+            @Nullable String token) implements Line {
+        public boolean mayHaveWritten() {
+            return call.ok() || call.failedWith(ErrorCode.OUTCOME_UNKNOWN);
+        }
+
+        public long firstVersion() {
+            return version - items.size() + 1;
+        }
+    }
+
+    record Query(long from, int limit, boolean backward, @Nullable String token) {}
+
+    record Page(List<Seen> events, long head, long next, String token) {}
+
+    record Read(Call call, StreamName stream, Query query, @Nullable Page page) implements Line {}
+
+    /**
+     * The next page for one reader, who began at the feed's start.
+     *
+     * @param complete whether the reply said that nothing more was committed
+     */
+    record Feed(Call call, String reader, String tenant, List<Seen> events, boolean complete) implements Line {}
+
+    /** A receipt, and why it did not verify offline, if it did not. */
+    record Receipt(Call call, StreamName stream, Seen event, @Nullable String problem) implements Line {}
+
+    enum Trespass {
+        OTHER_TENANT, GUESSED_TENANT, ALL_TENANTS, OTHER_TENANTS_TOKEN, EDITED_TOKEN, READ_ONLY_KEY, REVOKED_KEY
+    }
+
+    /**
+     * A request that must be refused.
+     *
+     * @param request its kind, such as {@code read}
+     * @param tenant the name in it
+     * @param credential the id of its key
+     */
+    record Probe(Call call, Trespass trespass, String request, String tenant, String credential) implements Line {}
+
+    /** A revocation has returned, naming the nodes that it could not reach. */
+    record Revoked(int source, long at, String credential, Set<Integer> unconfirmed) implements Line {}
+
+    /** One step of the fault schedule: a fault, or several at once. */
+    record Fault(long start, long end, List<String> kinds, String detail) implements Line {}
+
+    /** A time in which some answers cannot honestly be given. */
+    record Fence(Kind kind, long start, long end, Set<Integer> nodes) implements Line {
+        public enum Kind {
+            /** The nodes are a minority of every shard, and cut off from the rest. */
+            MINORITY,
+            /** The nodes' removal has completed. */
+            REMOVED,
+            /** The nodes are a majority of every shard, and none of their syncs returns. */
+            NO_SYNC
+        }
+    }
+
+    /** One replica's own copy of a stream, read up to a version. */
+    record Copy(int node, StreamName stream, long through, long digest) implements Line {}
+
+    /** The hash that one replica's chain has at a committed index. */
+    record Chain(int node, int shard, long index, String hash) implements Line {}
+
+    /** Something that a healed cluster must do, and did not do in time; or a node that ended by itself. */
+    record Stuck(long at, String what) implements Line {}
+}
