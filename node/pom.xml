@@ -37,5 +37,10 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-proof</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,18 @@ import dev.hawser.cli.admin.TenantQuota;
 import dev.hawser.cli.bench.BenchCommand;
 import dev.hawser.cli.bench.MergeCommand;
 import dev.hawser.cli.bench.PrepareCommand;
+import dev.hawser.cli.cluster.ClusterDownCommand;
+import dev.hawser.cli.cluster.ClusterInitCommand;
+import dev.hawser.cli.cluster.ClusterRestartCommand;
+import dev.hawser.cli.cluster.ClusterStartCommand;
+import dev.hawser.cli.cluster.ClusterUpCommand;
+import dev.hawser.cli.cluster.NodeRunCommand;
+import dev.hawser.cli.demo.DemoCommand;
+import dev.hawser.cli.events.AppendCommand;
+import dev.hawser.cli.events.ReadCommand;
+import dev.hawser.cli.proofs.ExportCommand;
+import dev.hawser.cli.proofs.ReceiptCommand;
+import dev.hawser.cli.proofs.VerifyCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +59,17 @@ final class Commands {
     static List<Route> all() {
         List<Route> routes = new ArrayList<>();
         // Clusters
+        routes.add(new Route("demo", DemoCommand.class));
+        routes.add(new Route("cluster up", ClusterUpCommand.class));
+        routes.add(new Route("cluster down", ClusterDownCommand.class));
+        routes.add(new Route("cluster start", ClusterStartCommand.class));
+        routes.add(new Route("cluster restart", ClusterRestartCommand.class));
+        routes.add(new Route("cluster init", ClusterInitCommand.class));
+        routes.add(new Route("node run", NodeRunCommand.class));
 
         // Events
+        routes.add(new Route("append", AppendCommand.class));
+        routes.add(new Route("read", ReadCommand.class));
 
         // Administration
         routes.add(new Route("status", StatusCommand.class));
@@ -71,6 +92,9 @@ final class Commands {
         routes.add(new Route("audit", Audit.class));
 
         // Proofs
+        routes.add(new Route("receipt", ReceiptCommand.class));
+        routes.add(new Route("export", ExportCommand.class));
+        routes.add(new Route("verify", VerifyCommand.class));
 
         // Measurement
         routes.add(new Route("bench", BenchCommand.class));

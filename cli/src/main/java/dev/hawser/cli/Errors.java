@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.client.HawserException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -20,6 +21,7 @@ final class Errors {
             return CliException.FAILED;
         }
         CliException problem = explain(thrown);
+        terminal.flushQuietly();
         String message = Objects.requireNonNullElse(problem.getMessage(), "");
         terminal.note(json
                 ? Json.write(new Problem(problem.code(), message))
@@ -34,6 +36,7 @@ final class Errors {
         Throwable cause = thrown.getCause();
         return switch (thrown) {
             case CliException known -> known;
+            case HawserException refused -> CliException.of(refused.code(), String.valueOf(refused.getMessage()));
             case CompletionException _,ExecutionException _ when cause != null -> explain(cause);
             case UncheckedIOException _ when cause != null -> explain(cause);
             case NoSuchFileException file -> CliException.failed(file.getFile() + " does not exist");

@@ -1,6 +1,11 @@
 package dev.hawser.cli;
 
+import dev.hawser.client.ClientOptions;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.Profile;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +63,19 @@ public abstract class HawserCommand implements Callable<Integer> {
     /** Makes the command exit with 1 although it has printed its result, as a check that found a fault does. */
     protected final void exitFailed() {
         exitCode = CliException.FAILED;
+    }
+
+    public static int requireRange(String flag, int value, int least, int most) {
+        if (value < least || value > most) {
+            throw CliException.usage(flag + " must be from " + least + " to " + most + ", not " + value);
+        }
+        return value;
+    }
+
+    /** A client for the profile's cluster, whose calls each give up after {@code timeout}. */
+    protected final HawserClient connect(Duration timeout) throws IOException {
+        return HawserClient.connect(Profile.load(profilePath()),
+                ClientOptions.defaults().withThreads(1).withTimeout(timeout));
     }
 
     protected final boolean hasProfile() {

@@ -69,10 +69,14 @@ public final class Terminal {
     }
 
     /** Prints one of many lines. */
-    public synchronized void printBuffered(String line) {
+    public void printBuffered(String line) {
+        write((line + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    public synchronized void write(byte[] bytes) {
         clearProgress();
         try {
-            out.write((line + "\n").getBytes(StandardCharsets.UTF_8));
+            out.write(bytes);
         } catch (IOException e) {
             throw closed(e);
         }
@@ -84,6 +88,15 @@ public final class Terminal {
             out.flush();
         } catch (IOException e) {
             throw closed(e);
+        }
+    }
+
+    /** Lets what was printed come before the error that ends a command. */
+    synchronized void flushQuietly() {
+        try {
+            out.flush();
+        } catch (IOException alreadyFailing) {
+            // The error that is about to be reported matters more.
         }
     }
 

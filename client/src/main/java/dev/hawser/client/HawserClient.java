@@ -5,7 +5,9 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.wire.WireWriter;
 import io.netty.handler.ssl.SslContext;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -157,6 +159,19 @@ public final class HawserClient implements AutoCloseable {
 
     public CompletableFuture<Reply.Routes> routesAsync() {
         return ask(new Request.Routes(key), Reply.Routes.class);
+    }
+
+    /** Proof, as JSON, that the event with this version was committed. {@code hawser verify} checks it offline. */
+    public String receipt(String tenant, String stream, long version) {
+        return receipt(new WireWriter().string(tenant).string(stream).number(version).bool(false));
+    }
+
+    public String receipt(String tenant, String stream, String eventId) {
+        return receipt(new WireWriter().string(tenant).string(stream).number(0).bool(true).string(eventId));
+    }
+
+    private String receipt(WireWriter request) {
+        return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
     }
 
     /**

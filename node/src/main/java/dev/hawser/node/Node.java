@@ -11,6 +11,7 @@ import dev.hawser.node.admin.AdminOperations;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.node.proofs.ProofOperations;
 import dev.hawser.storage.LogStore;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
@@ -101,6 +102,7 @@ public final class Node implements AutoCloseable {
     /** Opens the ports. Operations are registered first, so that no caller finds one missing. */
     private void serve() throws IOException {
         AdminOperations.register(this);
+        ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
         ClientPort port = new ClientPort(this::handle, config.memoryBytes() / 4, refusals());
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),

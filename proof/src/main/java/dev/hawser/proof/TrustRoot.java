@@ -2,11 +2,32 @@ package dev.hawser.proof;
 
 import dev.hawser.directory.Genesis;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.VerifyingKey;
 
 /** The one thing that a verifier takes on trust: which cluster it is dealing with. */
-public record TrustRoot(Hash cluster) {
-    void requirePins(Genesis genesis) {
-        ProofException.require(genesis.cluster().equals(cluster),
-                "it is from cluster " + genesis.cluster() + ", and the trust root is cluster " + cluster);
+public sealed interface TrustRoot {
+    /** Throws {@link ProofException} if the genesis is another cluster's. */
+    void requirePins(Genesis genesis);
+
+    static TrustRoot of(Hash cluster) {
+        return new ClusterId(cluster);
+    }
+
+    /** The hash of the genesis. */
+    record ClusterId(Hash cluster) implements TrustRoot {
+        @Override
+        public void requirePins(Genesis genesis) {
+            ProofException.require(genesis.cluster().equals(cluster),
+                    "it is from cluster " + genesis.cluster() + ", and the trust root is cluster " + cluster);
+        }
+    }
+
+    /** The key of authority 0. All that it signs names the cluster's id, so no other genesis gets a valid seal. */
+    record FirstAuthority(VerifyingKey key) implements TrustRoot {
+        @Override
+        public void requirePins(Genesis genesis) {
+            ProofException.require(genesis.authority().key().equals(key),
+                    "it is from cluster " + genesis.cluster() + ", which the trusted authority did not found");
+        }
     }
 }

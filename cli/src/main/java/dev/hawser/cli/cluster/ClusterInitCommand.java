@@ -1,0 +1,92 @@
+package dev.hawser.cli.cluster;
+
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.Terminal;
+import dev.hawser.directory.Genesis;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.ClusterFounder;
+import dev.hawser.node.NodeConfig;
+import dev.hawser.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(description = "Prepare a cluster for real machines: one bundle for each node, holding only its own secrets.", footer = {
+        "", "An inventory is CSV with one row for each machine. Only host and zone are required:",
+        "  host,zone,nodes,port", "  10.0.1.7,eu-a,2,7400",
+        "Each node takes three ports in a row, from the machine's port on: peer, client and HTTPS."})
+public final class ClusterInitCommand extends HawserCommand {
+    record Placed(int id, String host, String zone, String peer, String client, String http, String bundle) {}
+
+    record Result(String cluster, int shards, String profile, List<Placed> nodes) {}
+
+    @Option(names = "--inventory", paramLabel = "FILE", required = true, description = "The machines.")
+    Path inventory = Path.of("");
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where to write the bundles.")
+    Path out = Path.of("");
+
+    @Option(names = "--shards", paramLabel = "N", description = "How many shards, fixed for good (default: 64, or about 8 a node if that is more).")
+    @Nullable
+    Integer shards;
+
+    @Option(names = "--listen", paramLabel = "HOST", description = "Listen on this address, such as 0.0.0.0, instead of each machine's own host.")
+    @Nullable
+    String listen;
+
+    @Mixin
+    FoundingOptions founding = new FoundingOptions();
+
+    @Override
+    protected void run() throws IOException {
+        founding.check();
+        List<NodeSpec> nodes = Inventory.read(inventory);
+        int shardCount = requireRange("--shards", Objects.requireNonNullElse(shards,
+                Math.clamp(Integer.highestOneBit(nodes.size() * 12), 64, Genesis.MAX_SHARDS)), 1, Genesis.MAX_SHARDS);
+        terminal().progress("generating keys for " + nodes.size() + " nodes");
+        Genesis genesis = FoundingOptions.inEmptyFolder(out, () -> ClusterFounder.found(out, nodes, shardCount,
+                founding.replicas, founding.setsPerNode, this::settingsOf)).genesis();
+        warnOfZones(genesis);
+
+        List<Placed> placed = nodes.stream().map(node -> new Placed(node.id(),
+                Addresses.parse(node.peer()).getHostString(), node.zone(), node.peer(), node.client(),
+                "https://" + node.http(), ClusterFounder.bundleFolder(out, node.id()).toString())).toList();
+        Path profile = ClusterFounder.adminProfile(out);
+        print(new Result(genesis.cluster().toString(), shardCount, profile.toString(), placed), placed.stream()
+                .map(node -> node.bundle() + " -> " + node.peer() + " (" + Terminal.printable(node.zone()) + ")\n")
+                .collect(Collectors.joining())
+                + "Move each bundle to its machine, keeping no copy, and start it with:\n"
+                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nKeep " + profile
+                + " safe: it holds the cluster's root keys.");
+    }
+
+    private Map<String, String> settingsOf(NodeSpec node) {
+        Map<String, String> lines = new HashMap<>(founding.settings);
+        if (listen != null) {
+            NodeSpec own = Ports.node(node.id(), node.zone(), Inventory.bracketed(listen),
+                    Addresses.parse(node.peer()).getPort());
+            lines.putAll(Map.of("listen-peer", own.peer(), "listen-client", own.client(), "listen-http", own.http()));
+        }
+        return lines;
+    }
+
+    private void warnOfZones(Genesis genesis) {
+        Topology topology = genesis.topology();
+        boolean fragile = topology.shards().mapToObj(genesis::voters).anyMatch(voters -> voters.stream()
+                .collect(Collectors.groupingBy(id -> topology.node(id).spec().zone(), Collectors.counting())).values()
+                .stream().anyMatch(inZone -> voters.size() - inZone <= voters.size() / 2));
+        if (fragile) {
+            terminal().note("hawser: warning: the loss of one zone would stop some shards;"
+                    + " three or more zones of about equal size prevent that");
+        }
+    }
+}

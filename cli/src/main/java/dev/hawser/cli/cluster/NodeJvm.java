@@ -1,0 +1,79 @@
+package dev.hawser.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.hawser.cli.Main;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Shares one machine's memory and cores among the processes of a local cluster. */
+record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
+    private static final long MIB = 1 << 20;
+    /** With this heap a node's whole process stays within 128 MiB. */
+    private static final long SMALL_HEAP_MIB = 48;
+    private static final long LEAST_HEAP_MIB_PER_NODE = 12;
+    private static final long MOST_HEAP_MIB_PER_NODE = 4096;
+
+    static NodeJvm onThisMachine(int nodes, int nodesPerProcess) {
+        return new NodeJvm(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+                Runtime.getRuntime().availableProcessors(), nodes, Math.min(nodes, nodesPerProcess));
+    }
+
+    int processes() {
+        return Math.ceilDiv(nodes, nodesPerProcess);
+    }
+
+    /** With so many processes, a small footprint is worth more than a fast node. */
+    private boolean crowded() {
+        return processes() > Math.max(100, 4 * cores);
+    }
+
+    /** All heaps together take a third of the machine: the rest is for buffers, compiled code and the clients. */
+    long heapMib() {
+        long share = Math.clamp(machineBytes / MIB / 3 / nodes, LEAST_HEAP_MIB_PER_NODE,
+                crowded() ? SMALL_HEAP_MIB : MOST_HEAP_MIB_PER_NODE);
+        return Math.max(SMALL_HEAP_MIB, share * nodesPerProcess);
+    }
+
+    /** Twice a fair share, since the nodes are seldom all busy at once. */
+    int coresPerProcess() {
+        return Math.clamp(Math.ceilDiv(2 * cores, processes()), 1, cores);
+    }
+
+    /** The command up to the main class. {@code extra} options come last, so they win. */
+    List<String> command(List<String> extra) {
+        List<String> options = Stream.of("HAWSER_JAVA_OPTS", "HAWSER_NODE_JAVA_OPTS")
+                .flatMap(name -> Stream.ofNullable(System.getenv(name)))
+                .flatMap(value -> Arrays.stream(value.split("\\s+", -1))).filter(option -> !option.isEmpty())
+                .collect(Collectors.toCollection(ArrayList::new));
+        options.addAll(extra);
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders", "-XX:-UsePerfData",
+                "-Xlog:aot*=off,cds*=off", "-XX:+ExitOnOutOfMemoryError", "-Xmx" + heapMib() + "m",
+                "-XX:ActiveProcessorCount=" + coresPerProcess()));
+        if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
+            command.addAll(heapMib() < 512 || coresPerProcess() == 1
+                    ? List.of("-XX:+UseSerialGC")
+                    : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+        }
+        if (crowded()) {
+            // At a fixed address the class cache needs no patching, so every process shares all of its pages.
+            command.addAll(List.of("-Xms8m", "-Xss256k", "-XX:TrimNativeHeapInterval=2000",
+                    "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        } else {
+            command.add("-Xms" + Math.min(heapMib(), 1024) / 2 + "m");
+        }
+        String cache = System.getProperty("hawser.cache");
+        if (cache != null) {
+            command.add("-XX:AOTCache=" + cache);
+        }
+        command.addAll(options);
+        command.add(Main.class.getName());
+        return command;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.hawser.cli.cluster;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.Json;
+import dev.hawser.node.Node;
+import dev.hawser.node.NodeConfig;
+import dev.hawser.node.NodeThreads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(description = "Run a node in the foreground, until it is interrupted or terminated.")
+public final class NodeRunCommand extends HawserCommand {
+    @Option(names = "--config", paramLabel = "FILE", required = true, description = "The node.conf in the node's bundle. Repeat it to run several nodes in one process.")
+    List<Path> files = new ArrayList<>();
+
+    private final List<PidFile> pidFiles = new ArrayList<>();
+    private final List<Node> nodes = new ArrayList<>();
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+        List<NodeConfig> configs = new ArrayList<>();
+        for (Path file : files) {
+            configs.add(NodeConfig.load(file, files.size()));
+        }
+        if (configs.stream().map(NodeConfig::pidFile).distinct().count() < configs.size()) {
+            throw CliException.usage("the same node is named twice");
+        }
+        for (NodeConfig config : configs) {
+            pidFiles.add(PidFile.claim(config.pidFile(), config.node()));
+        }
+        NodeThreads threads = configs.size() == 1
+                ? NodeThreads.forOneNode(configs.getFirst().networkThreads())
+                : NodeThreads.shared(configs.size());
+        // It runs after a signal and after a failure alike. The pid files stay locked until the process has gone.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopNodes));
+        for (int i = 0; i < configs.size(); i++) {
+            start(configs.get(i), threads);
+            pidFiles.get(i).markListening();
+        }
+        CompletableFuture.anyOf(nodes.stream().map(Node::stopped).toArray(CompletableFuture<?>[]::new)).join();
+    }
+
+    private synchronized void start(NodeConfig config, NodeThreads threads) throws IOException {
+        nodes.add(Node.start(config, threads));
+        String text = "node " + config.node() + " is listening: peers on " + config.listenPeer() + ", clients on "
+                + config.listenClient() + ", https://" + config.listenHttp();
+        terminal().println(json() ? Json.write(LocalNode.of(config).json()) : text);
+    }
+
+    private synchronized void stopNodes() {
+        nodes.parallelStream().forEach(Node::close);
+        pidFiles.forEach(PidFile::erase);
+    }
+}

@@ -1,0 +1,103 @@
+package dev.hawser.cli.events;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.client.Events;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.OutcomeUnknownException;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Append one event, read from standard input. Prints its version and commit token.")
+public final class AppendCommand extends HawserCommand {
+    enum Format {
+        AUTO, JSON, BINARY
+    }
+
+    @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
+    String tenant = "";
+
+    @Parameters(index = "1", paramLabel = "STREAM", description = "The stream's name. It need not exist yet.")
+    String stream = "";
+
+    @Option(names = "--id", paramLabel = "ID", description = "The event's id. A repeat with the same id writes nothing (default: a new id).")
+    @Nullable
+    String id;
+
+    @Option(names = "--type", paramLabel = "TYPE", description = "The event's type (default: none).")
+    String type = "";
+
+    @Option(names = "--expect", paramLabel = "V", description = "Append only if the stream is at version V; 0 is empty.")
+    @Nullable
+    Long expect;
+
+    @Option(names = "--format", paramLabel = "F", description = "json, binary, or auto: JSON if it is one JSON value (default: auto).")
+    Format format = Format.AUTO;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying (default: 10).")
+    int timeout = 10;
+
+    @Override
+    protected void run() throws IOException {
+        if (expect != null && (expect < 0 || expect >= WireReader.MAX_NUMBER)) {
+            throw CliException.usage("--expect must be a version, or 0 for an empty stream, not " + expect);
+        }
+        try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
+            Event event = event();
+            Reply.Appended done;
+            try {
+                done = client.append(tenant, stream, Objects.requireNonNullElse(expect, Request.Append.ANY_VERSION),
+                        List.of(event));
+            } catch (OutcomeUnknownException e) {
+                throw CliException.unknown(e.getMessage() + "; repeat the command with --id " + event.id()
+                        + ", which writes the event at most once");
+            }
+            terminal().println(json()
+                    ? "{\"version\":" + done.version() + ",\"token\":\"" + done.token() + "\",\"duplicate\":"
+                            + done.duplicate() + ",\"id\":" + EventText.quote(event.id()) + "}"
+                    : (done.duplicate() ? "already there as version " : "version ") + done.version() + ", token "
+                            + done.token());
+        }
+    }
+
+    private Event event() throws IOException {
+        terminal().progress("reading the event from standard input");
+        byte[] data = terminal().in().readNBytes(Limits.APPEND_BYTES + 1);
+        if (data.length > Limits.APPEND_BYTES) {
+            throw CliException.of(ErrorCode.TOO_LARGE,
+                    "the event is too large: an append holds at most " + Limits.APPEND_BYTES + " bytes of data");
+        }
+        String eventId = id == null ? Events.newId() : id;
+        if (format == Format.BINARY) {
+            return Event.binary(eventId, type, data);
+        }
+        if (data.length == 0) {
+            throw CliException.usage("standard input is empty; pipe the event in, or pass --format binary"
+                    + " for an event without data");
+        }
+        String text = Payloads.text(data);
+        String value = text != null && text.startsWith("\uFEFF") ? text.substring(1) : text;
+        String problem = value == null ? "it is not UTF-8" : Payloads.jsonProblem(value);
+        if (value != null && problem == null) {
+            return Event.json(eventId, type, value);
+        }
+        // An event cannot be taken back, so what looks like a slip in JSON is not stored as bytes unasked.
+        if (format == Format.JSON || (value != null && value.stripLeading().matches("(?s)\\{.*|\\[\\s*[{\"].*"))) {
+            throw CliException.of(ErrorCode.BAD_REQUEST,
+                    "the event is not valid JSON: " + problem + "; to store it as it is, pass --format binary");
+        }
+        return Event.binary(eventId, type, data);
+    }
+}

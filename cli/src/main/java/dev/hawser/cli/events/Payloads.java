@@ -1,0 +1,45 @@
+package dev.hawser.cli.events;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Tells text and JSON from other bytes. */
+final class Payloads {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private Payloads() {}
+
+    /** Null unless the bytes are UTF-8. */
+    static @Nullable String text(byte[] data) {
+        try {
+            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(data)).toString();
+        } catch (CharacterCodingException e) {
+            return null;
+        }
+    }
+
+    /** Why the text is not exactly one JSON value, or null if it is. */
+    static @Nullable String jsonProblem(String text) {
+        try (JsonParser parser = JSON.createParser(text)) {
+            if (parser.nextToken() == null) {
+                return "it is empty";
+            }
+            parser.skipChildren();
+            return parser.nextToken() == null
+                    ? null
+                    : "line " + parser.currentTokenLocation().getLineNr() + ": a second value follows the first";
+        } catch (JsonProcessingException e) {
+            return (e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ")
+                    + e.getOriginalMessage().replaceFirst(" \\((start marker|for \\w+ starting) at .*", "");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

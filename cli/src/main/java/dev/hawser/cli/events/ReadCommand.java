@@ -1,0 +1,106 @@
+package dev.hawser.cli.events;
+
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.ReadOptions;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Read a stream. Without a token, the read sees every append acknowledged before it.")
+public final class ReadCommand extends HawserCommand {
+    @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
+    String tenant = "";
+
+    @Parameters(index = "1", paramLabel = "STREAM", description = "The stream's name.")
+    String stream = "";
+
+    @Option(names = "--token", paramLabel = "T", description = "A commit token: see that append, or something later.")
+    @Nullable
+    String token;
+
+    @Option(names = "--from", paramLabel = "V", description = "The first version to print.")
+    long from;
+
+    @Option(names = "--backward", description = "Newest first.")
+    boolean backward;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Print at most N events (default: all).")
+    long limit = Long.MAX_VALUE;
+
+    @Option(names = "--node", paramLabel = "N", description = "Ask this replica and no other.")
+    int node;
+
+    @Option(names = "--raw", description = "Print only the events' data, byte for byte.")
+    boolean raw;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying (default: 10).")
+    int timeout = 10;
+
+    @Override
+    protected void run() throws IOException {
+        if (from < 0 || from > WireReader.MAX_NUMBER || limit < 1 || node < 0) {
+            throw CliException.usage("--from, --limit and --node take numbers from 1");
+        }
+        if (raw && json()) {
+            throw CliException.usage("choose one of --raw and --json");
+        }
+        try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
+            readStream(client.atNode(node));
+        }
+    }
+
+    /** With {@code --json}, all pages make one object, as HTTP would give it. */
+    private void readStream(HawserClient client) {
+        ReadOptions options = (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from)
+                .withToken(token);
+        Reply.Page page = client.read(tenant, stream, options.withLimit(pageSize(limit)));
+        if (json()) {
+            write("{\"events\":[");
+        }
+        for (long printed = 0;;) {
+            long left = limit - printed - page.events().size();
+            ReadOptions next = left > 0 ? options.after(page) : null;
+            CompletableFuture<Reply.Page> ahead = next == null
+                    ? null
+                    : client.readAsync(tenant, stream, next.withLimit(pageSize(left)));
+            for (StoredEvent event : page.events()) {
+                printEvent(event, printed++ == 0);
+            }
+            if (ahead == null) {
+                break;
+            }
+            page = ahead.join();
+        }
+        if (json()) {
+            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"token\":\""
+                    + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
+        }
+    }
+
+    private static int pageSize(long wanted) {
+        return (int) Math.min(wanted, Limits.PAGE_EVENTS);
+    }
+
+    private void printEvent(StoredEvent event, boolean first) {
+        if (raw) {
+            terminal().write(event.event().data());
+        } else {
+            write(json() ? (first ? "" : ",") + EventText.json(event, false) : EventText.plain(event, false) + "\n");
+        }
+    }
+
+    private void write(String text) {
+        terminal().write(text.getBytes(StandardCharsets.UTF_8));
+    }
+}

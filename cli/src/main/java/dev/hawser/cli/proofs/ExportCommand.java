@@ -1,0 +1,98 @@
+package dev.hawser.cli.proofs;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.client.HawserClient;
+import dev.hawser.proof.ExportChecker;
+import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.ProofException;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.crypto.Hash;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = {"Write all of a tenant's events, with proof that none is altered or missing.",
+        "An interrupted export stays in FILE.partial, and the same command finishes it."})
+public final class ExportCommand extends HawserCommand {
+    record Result(String file, String tenant, long events, long bytes, List<Verdict.Through> through) {}
+
+    @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
+    String tenant = "";
+
+    @Option(names = "--out", paramLabel = "FILE", required = true, description = "The file to write.")
+    Path out = Path.of("");
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+        if (Files.exists(out)) {
+            throw CliException.failed(out + " already exists; choose another --out, or delete it");
+        }
+        Path partial = Path.of(out + ".partial");
+        ExportChecker checker;
+        try (HawserClient client = connect(Duration.ofSeconds(10))) {
+            client.locate(tenant);
+            try (FileChannel file = FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.READ,
+                    StandardOpenOption.WRITE)) {
+                if (file.tryLock() == null) {
+                    throw CliException.failed("another export is writing " + partial);
+                }
+                checker = write(new Exporter(client, tenant), TrustRoot.of(Hash.parse(client.cluster())), file,
+                        partial);
+                file.force(true);
+            }
+        }
+        Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+        long bytes = Files.size(out);
+        print(new Result(out.toString(), tenant, checker.events(), bytes, Verdict.through(checker.head())),
+                "Wrote " + checker.events() + " events to " + out + " (" + bytes + " bytes).");
+    }
+
+    private ExportChecker write(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
+            throws IOException, InterruptedException {
+        OutputStream sink = Channels.newOutputStream(file);
+        ExportChecker checker;
+        if (file.size() == 0) {
+            checker = new ExportChecker(exporter.head(), root);
+            ExportFile.writeHead(sink, checker.head());
+        } else {
+            checker = resume(root, file, partial);
+        }
+        long total = checker.head().checkpoints().stream().mapToLong(each -> each.claim().position().index()).sum();
+        while (!checker.unfinished().isEmpty()) {
+            byte[] page = exporter.page(checker.unfinished().getFirst(), checker.nextIndex());
+            checker.accept(page, _ -> {});
+            ExportFile.writePage(sink, page);
+            terminal().progress("exported " + checker.entries() + " of " + total + " entries");
+        }
+        return checker;
+    }
+
+    private ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {
+        try {
+            ExportFile begun = new ExportFile(Channels.newInputStream(file), root);
+            if (!begun.checker().head().tenant().tenant().equals(tenant)) {
+                throw new ProofException("it is another tenant's");
+            }
+            terminal().note("hawser: resuming " + partial + ", up to the position at which it began");
+            while (begun.checkPage(_ -> {})) {
+                terminal().progress("checked " + begun.checker().entries() + " entries");
+            }
+            file.truncate(begun.checkedBytes());
+            return begun.checker();
+        } catch (ProofException e) {
+            throw CliException
+                    .failed("cannot resume " + partial + ": " + e.getMessage() + "; delete it to start again");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.hawser.cli.proofs;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.cli.CliException;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
+import dev.hawser.node.proofs.ProofCalls;
+import dev.hawser.proof.ExportHead;
+import dev.hawser.proof.ExportPage;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
+
+/** Fetches the parts of an export. Pages are asked for ahead, from all of a shard's replicas in turn. */
+final class Exporter {
+    private static final int PAGES_AHEAD = 8;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private record Asked(long first, long last, CompletableFuture<byte[]> page) {}
+
+    private final HawserClient client;
+    private final ProofCalls calls;
+    private final Deque<Asked> ahead = new ArrayDeque<>();
+    private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
+    private Reply.Routes routes;
+    /** Follows the size of the entries, so that most ranges just fit in a page. */
+    private long entriesPerPage = 64;
+    private int turn;
+
+    Exporter(HawserClient client, String tenant) {
+        this.client = client;
+        calls = new ProofCalls(client, tenant);
+        routes = client.routes();
+    }
+
+    ExportHead head() throws InterruptedException {
+        List<Checkpoint> checkpoints = new ArrayList<>();
+        for (int shard : client.locate(calls.tenant()).shards()) {
+            checkpoints.add(atAnyReplica(shard, node -> calls.checkpoint(node, shard)));
+        }
+        List<Claim> claims = checkpoints.stream().map(Checkpoint::claim).toList();
+        return new ExportHead(atAnyReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)),
+                checkpoints);
+    }
+
+    /** The page that starts at an index. Ask in order. */
+    byte[] page(Claim claim, long first) throws InterruptedException {
+        int shard = claim.shard();
+        long end = claim.position().index();
+        if (!ahead.isEmpty() && ahead.getFirst().first > first) {
+            // The page before this one was full before the end of its range.
+            ahead.addFirst(ask(claim, first, ahead.getFirst().first - 1));
+        }
+        long next = ahead.isEmpty() ? first : ahead.getLast().last + 1;
+        for (; next <= end && ahead.size() < PAGES_AHEAD; next += entriesPerPage) {
+            ahead.addLast(ask(claim, next, Math.min(end, next + entriesPerPage - 1)));
+        }
+        Asked asked = ahead.removeFirst();
+        byte[] page;
+        try {
+            page = asked.page.get();
+        } catch (ExecutionException e) {
+            page = atAnyReplica(shard, node -> calls.page(node, claim, first, asked.last));
+        }
+        entriesPerPage = Math.clamp(ExportPage.count(page) * (768 << 10) / page.length, 1, 4096);
+        return page;
+    }
+
+    private Asked ask(Claim claim, long first, long last) {
+        return new Asked(first, last, atNextReplica(claim.shard(), node -> calls.page(node, claim, first, last)));
+    }
+
+    private <T> T atAnyReplica(int shard, IntFunction<CompletableFuture<T>> call) throws InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                return atNextReplica(shard, call).get();
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof HawserException refused)) {
+                    throw new IllegalStateException(e.getCause());
+                }
+                if (refused.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() || System.nanoTime() > deadline) {
+                    throw CliException.failed(refused.getMessage() + "; run the command again to go on");
+                }
+                Thread.sleep(50);
+                routes = client.routes();
+            }
+        }
+    }
+
+    private <T> CompletableFuture<T> atNextReplica(int shard, IntFunction<CompletableFuture<T>> call) {
+        List<Integer> members = routes.shards().get(shard);
+        if (failedNodes.containsAll(members)) {
+            failedNodes.clear();
+        }
+        List<Integer> well = members.stream().filter(node -> !failedNodes.contains(node)).toList();
+        List<Integer> choice = well.isEmpty() ? members : well;
+        int node = choice.get(Math.floorMod(turn++, choice.size()));
+        return call.apply(node).whenComplete((_, failure) -> {
+            if (failure != null) {
+                failedNodes.add(node);
+            }
+        });
+    }
+}

@@ -1,0 +1,69 @@
+package dev.hawser.cli.proofs;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.Genesis;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.wire.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Makes a trust root of whatever a user has: the cluster's id, its {@code ca.pem}, its genesis or any profile. */
+final class TrustRoots {
+    private static final String FORMS = "give the cluster's ca.pem, its genesis file, a profile or the cluster's id";
+    private static final Pattern FIRST_AUTHORITY = Pattern.compile("CN=Hawser authority 0,OU=([0-9a-f]{64})");
+    private static final int MAX_BYTES = 16 << 20;
+
+    private TrustRoots() {}
+
+    static TrustRoot of(String argument) throws IOException {
+        if (argument.matches("[0-9a-fA-F]{64}")) {
+            return TrustRoot.of(Hash.parse(argument));
+        }
+        Path file = Path.of(argument);
+        if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
+            throw CliException.usage(argument + " is not a trust root: " + FORMS);
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        int pem = text.indexOf("-----BEGIN CERTIFICATE");
+        if (pem >= 0) {
+            return firstAuthority(file, Arrays.copyOfRange(bytes, pem, bytes.length));
+        }
+        if (text.contains("certificate-key")) {
+            return TrustRoot.of(Hash.parse(Profile.load(file).cluster()));
+        }
+        try {
+            return TrustRoot.of(Genesis.decode(bytes).cluster());
+        } catch (MalformedException e) {
+            throw CliException.usage(file + " is not a trust root: " + FORMS);
+        }
+    }
+
+    private static TrustRoot firstAuthority(Path file, byte[] pem) {
+        try {
+            for (var certificate : CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(pem))) {
+                Matcher name = FIRST_AUTHORITY
+                        .matcher(((X509Certificate) certificate).getSubjectX500Principal().getName());
+                if (name.matches()) {
+                    return new TrustRoot.FirstAuthority(new VerifyingKey(Hash.parse(name.group(1))));
+                }
+            }
+        } catch (CertificateException e) {
+            throw CliException.usage(file + " is damaged: " + e.getMessage());
+        }
+        throw CliException.usage(file + " does not hold the certificate of a cluster's first authority: " + FORMS);
+    }
+}

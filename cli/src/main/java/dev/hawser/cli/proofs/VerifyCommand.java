@@ -1,0 +1,157 @@
+package dev.hawser.cli.proofs;
+
+import dev.hawser.api.StoredEvent;
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.Terminal;
+import dev.hawser.cli.events.EventText;
+import dev.hawser.proof.ExportChecker;
+import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.FolderAudit;
+import dev.hawser.proof.ProofException;
+import dev.hawser.proof.Receipt;
+import dev.hawser.proof.ReceiptJson;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Check a receipt, an export or a node's data folder, offline. Names the first bad entry.")
+public final class VerifyCommand extends HawserCommand {
+    private static final int MAX_RECEIPT_BYTES = 32 << 20;
+
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A receipt or an export.")
+    @Nullable
+    Path file;
+
+    @Option(names = "--data", paramLabel = "DIR", description = "A stopped node's data folder, or a copy of one.")
+    @Nullable
+    Path data;
+
+    @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's ca.pem, its genesis file, a profile or its id (default: the profile).")
+    @Nullable
+    String trust;
+
+    @Option(names = "--events", description = "If FILE verifies, print its events as lines of JSON.")
+    boolean events;
+
+    @Override
+    protected void run() throws IOException {
+        if ((file == null) == (data == null) || (events && file == null)) {
+            throw CliException.usage("name either a FILE, with or without --events, or a folder with --data");
+        }
+        if (trust == null && !hasProfile()) {
+            throw CliException.usage("say which cluster to trust, with --trust ROOT (see 'hawser verify --help')");
+        }
+        TrustRoot root = TrustRoots.of(trust == null ? profilePath().toString() : trust);
+        Path subject = Objects.requireNonNullElse(file, data);
+        try {
+            if (file == null) {
+                verifyFolder(subject, root);
+            } else {
+                verifyFile(subject, root);
+            }
+        } catch (ProofException e) {
+            if (json()) {
+                print(new Verdict.Invalid(false, String.valueOf(e.getMessage())), "");
+            }
+            throw CliException.failed(subject + " does not verify: " + e.getMessage());
+        }
+    }
+
+    private void verifyFile(Path path, TrustRoot root) throws IOException {
+        if (Files.isDirectory(path)) {
+            throw CliException.usage(path + " is a folder; for a node's data, use --data");
+        }
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+            if (ExportFile.startsAt(in)) {
+                verifyExport(path, new ExportFile(in, root), root);
+            } else {
+                verifyReceipt(ReceiptJson.decode(in.readNBytes(MAX_RECEIPT_BYTES)), root);
+            }
+        }
+    }
+
+    private void verifyReceipt(Receipt receipt, TrustRoot root) {
+        receipt.verify(root);
+        Verdict.Through entry = Verdict.Through.of(receipt.claim());
+        List<Integer> signers = receipt.proof().checkpoint().seals().stream().map(Seal::node).sorted().toList();
+        String cluster = receipt.proof().grounds().cluster().toString();
+        report(new Verdict.OfReceipt(true, "receipt", cluster, receipt.tenant(), receipt.stream(), receipt.version(),
+                receipt.event().id(), entry, signers),
+                "Verified: event " + receipt.event().id() + " is version " + receipt.version() + " of "
+                        + receipt.tenant() + "/" + receipt.stream() + ", committed as entry " + entry.index()
+                        + " of shard " + entry.shard() + " and signed by nodes " + signers + ".");
+        if (events) {
+            terminal().println(EventText.json(new StoredEvent(receipt.tenant(), receipt.stream(), receipt.version(),
+                    entry.index(), receipt.timeMillis(), receipt.event()), true));
+        }
+    }
+
+    private void verifyExport(Path path, ExportFile export, TrustRoot root) throws IOException {
+        ExportChecker checker = export.checker();
+        while (export.checkPage(_ -> {})) {
+            terminal().progress("checked " + checker.entries() + " entries");
+        }
+        checker.finish();
+        String tenant = checker.head().tenant().tenant();
+        List<Verdict.Through> through = Verdict.through(checker.head());
+        report(new Verdict.OfExport(true, "export", checker.head().grounds().cluster().toString(), tenant,
+                checker.events(), through),
+                "Verified: all " + checker.events() + " events of " + tenant
+                        + ", with none altered or missing, through "
+                        + through.stream().map(each -> "entry " + each.index() + " of shard " + each.shard())
+                                .collect(Collectors.joining(", "))
+                        + ".");
+        if (events) {
+            printEvents(path, root);
+        }
+    }
+
+    /** A second pass, so that nothing is printed from a file that turns out to be bad. */
+    private void printEvents(Path path, TrustRoot root) throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            ExportFile export = new ExportFile(in, root);
+            while (export.checkPage(this::printEvents)) {
+                terminal().flush();
+            }
+            export.checker().finish();
+        }
+    }
+
+    private void printEvents(Entry entry) {
+        Batch batch = (Batch) entry.body();
+        for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
+            terminal().printBuffered(EventText.json(batch.stored(version, entry.index()), true));
+        }
+    }
+
+    private void verifyFolder(Path folder, TrustRoot root) throws IOException {
+        FolderAudit.Summary found = FolderAudit.verify(folder, root,
+                entries -> terminal().progress("checked " + entries + " entries"));
+        report(new Verdict.OfData(true, "data", found.cluster().toString(), found.node(), found.shards(),
+                found.entries(), found.events()),
+                "Verified: node " + found.node() + " holds " + found.entries() + " entries with " + found.events()
+                        + " events in " + found.shards() + " shards; every link, seal and election holds.");
+    }
+
+    private void report(Verdict verdict, String text) {
+        if (events) {
+            terminal().note(Terminal.printable(text));
+        } else {
+            print(verdict, Terminal.printable(text));
+        }
+    }
+}

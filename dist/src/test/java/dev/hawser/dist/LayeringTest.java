@@ -1,0 +1,92 @@
+package dev.hawser.dist;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.Timer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** The rules of docs/architecture.md that the compiler cannot check. */
+class LayeringTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("dev.hawser");
+
+    /** Each package, and all that it may use. */
+    private static final Map<String, String> ARROWS = Map.ofEntries(
+            Map.entry("wire", ""),
+            Map.entry("api", "wire"),
+            Map.entry("protocol", "wire api"),
+            Map.entry("consensus", "wire api protocol"),
+            Map.entry("storage", "wire api protocol"),
+            Map.entry("directory", "wire api protocol"),
+            Map.entry("engine", "wire api protocol consensus storage directory"),
+            Map.entry("proof", "wire api protocol storage directory"),
+            Map.entry("transport", "wire api"),
+            Map.entry("client", "wire api transport"),
+            Map.entry("node", "wire api protocol storage directory engine proof transport client"));
+
+    private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
+            "dev.hawser.engine.."};
+
+    private static final Set<String> AMBIENT_CALLS = Set.of("System.nanoTime", "System.currentTimeMillis",
+            "System.getenv", "System.identityHashCode", "Math.random", "UUID.randomUUID", "RandomGenerator.getDefault",
+            "RandomGenerator.of", "Collection.parallelStream", "List.parallelStream", "Stream.parallel",
+            "IntStream.parallel", "CompletableFuture.orTimeout", "CompletableFuture.delayedExecutor",
+            "CompletableFuture.completeOnTimeout", "Instant.now");
+
+    @Test
+    void arrowsPointOneWay() {
+        ARROWS.forEach((layer, below) -> {
+            String[] allowed = Arrays.stream((layer + " " + below).trim().split(" ", -1))
+                    .map(name -> "dev.hawser." + name + "..").toArray(String[]::new);
+            noClasses().that().resideInAPackage("dev.hawser." + layer + "..").should()
+                    .dependOnClassesThat(resideInAnyPackage("dev.hawser..")
+                            .and(DescribedPredicate.not(resideInAnyPackage(allowed))))
+                    .check(PRODUCT);
+        });
+    }
+
+    @Test
+    void theSimulatedCoreHasNoSocketsFilesOrThreads() {
+        noClasses().that().resideInAnyPackage(SIMULATED).should()
+                .dependOnClassesThat(resideInAnyPackage("java.net..", "javax.net..", "io.netty..", "java.nio.file..",
+                        "java.nio.channels..")
+                        .or(belongToAnyOf(java.io.File.class, java.io.FileInputStream.class,
+                                java.io.FileOutputStream.class, java.io.RandomAccessFile.class, Thread.class,
+                                Timer.class, Executors.class, ExecutorService.class, LockSupport.class)))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theSimulatedCoreHasNoClockOrRandomnessOfItsOwn() {
+        noClasses().that().resideInAnyPackage(SIMULATED).should()
+                .dependOnClassesThat(belongToAnyOf(java.time.Clock.class, Random.class, SecureRandom.class,
+                        ThreadLocalRandom.class))
+                .orShould().accessTargetWhere(DescribedPredicate.describe("it is ambient", LayeringTest::isAmbient))
+                .check(PRODUCT);
+    }
+
+    private static boolean isAmbient(JavaAccess<?> access) {
+        String owner = access.getTargetOwner().getSimpleName();
+        String name = access.getName();
+        return AMBIENT_CALLS.contains(owner + "." + name)
+                || (owner.equals("CompletableFuture") && name.endsWith("Async"))
+                || (name.equals("<init>") && owner.equals("SplittableRandom")
+                        && access.getTarget().getFullName().endsWith("()"));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.hawser.node.proofs;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Placement;
+import dev.hawser.directory.Tenant;
+import dev.hawser.proof.Attestation;
+import dev.hawser.proof.Grounds;
+import dev.hawser.proof.Handover;
+import dev.hawser.proof.ProofException;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.storage.Store;
+import dev.hawser.wire.WireReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+
+/** Collects a tenant's {@link Grounds}: the directory members' seals, and the proof of who those members are. */
+final class GroundsGatherer {
+    private record Lineage(int generation, List<Handover> handovers) {}
+
+    private final Directory directory;
+    private final Store store;
+    private volatile Lineage lineage = new Lineage(0, List.of());
+
+    GroundsGatherer(Directory directory, Store store) {
+        this.directory = directory;
+        this.store = store;
+    }
+
+    Attestation attestation(Tenant tenant, List<Claim> claims) {
+        Attestation attestation = Attestation.of(directory, tenant, claims);
+        if (attestation == null) {
+            throw ProofOperations.refusal(ErrorCode.BEHIND, "this node has not yet heard of that move");
+        }
+        return attestation;
+    }
+
+    Grounds gather(ProofCalls caller, Tenant tenant, List<Claim> claims) throws InterruptedException {
+        Attestation attestation = attestation(tenant, claims);
+        Placement placement = directory.topology().placement(Shards.DIRECTORY);
+        List<Seal> seals = majority(caller, placement.current(), claims);
+        Grounds grounds = new Grounds(directory.genesis(), directory.successions(), handovers(placement.settled()),
+                attestation, seals);
+        requireHolds(() -> grounds.verify(TrustRoot.of(directory.cluster()), List.of()));
+        return grounds;
+    }
+
+    /** A proof can fail here only if its signers use an authority that this node has yet to hear of, or lie. */
+    static void requireHolds(Runnable verification) {
+        try {
+            verification.run();
+        } catch (ProofException e) {
+            throw ProofOperations.refusal(ErrorCode.BEHIND, "the proof does not hold here: " + e.getMessage());
+        }
+    }
+
+    private static List<Seal> majority(ProofCalls caller, List<Integer> voters, List<Claim> claims)
+            throws InterruptedException {
+        BlockingQueue<Optional<Seal>> answers = new LinkedBlockingQueue<>();
+        ProofCalls brief = new ProofCalls(caller.client().withTimeout(Duration.ofSeconds(3)), caller.tenant());
+        for (int voter : voters) {
+            var _ = brief.attest(voter, claims).whenComplete((seal, _) -> answers.add(Optional.ofNullable(seal)));
+        }
+        List<Seal> seals = new ArrayList<>();
+        for (int i = 0; i < voters.size(); i++) {
+            answers.take().ifPresent(seals::add);
+            if (seals.size() > voters.size() / 2) {
+                return seals;
+            }
+        }
+        throw ProofOperations.refusal(ErrorCode.UNAVAILABLE,
+                "only " + seals.size() + " of the directory's members " + voters + " answered");
+    }
+
+    private List<Handover> handovers(int generation) {
+        Lineage known = lineage;
+        if (known.generation != generation) {
+            List<Handover> found = Handover.lineage(generation, IntStream.range(0, store.noteCount())
+                    .mapToObj(number -> Optional.ofNullable(store.note(number))).flatMap(Optional::stream)
+                    .map(note -> WireReader.whole(note, in -> Delta.read(directory.cluster(), in))));
+            if (found == null) {
+                throw ProofOperations.refusal(ErrorCode.UNAVAILABLE, "this node's copy of the directory does not show"
+                        + " the handover to generation " + generation + "; ask another node");
+            }
+            known = new Lineage(generation, found);
+            lineage = known;
+        }
+        return known.handovers;
+    }
+}

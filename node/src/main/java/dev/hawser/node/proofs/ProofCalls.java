@@ -1,0 +1,48 @@
+package dev.hawser.node.proofs;
+
+import dev.hawser.client.HawserClient;
+import dev.hawser.proof.Grounds;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The calling side of {@link ProofOperations}. Each call needs a credential that may read the tenant. */
+public record ProofCalls(HawserClient client, String tenant) {
+    static final String RECEIPT = "receipt";
+    static final String CHECKPOINT = "proof-checkpoint";
+    static final String GROUNDS = "proof-grounds";
+    static final String ATTEST = "proof-attest";
+    static final String PAGE = "proof-page";
+
+    /** At a replica of the shard: a checkpoint that covers every append acknowledged before this call. */
+    public CompletableFuture<Checkpoint> checkpoint(int node, int shard) {
+        return call(node, CHECKPOINT, request().number(shard), Checkpoint::read);
+    }
+
+    /** At any node: what a verifier needs in order to judge checkpoints with these claims. */
+    public CompletableFuture<Grounds> grounds(int node, List<Claim> claims) {
+        return call(node, GROUNDS, request().list(claims, Claim::write), Grounds::read);
+    }
+
+    CompletableFuture<Seal> attest(int node, List<Claim> claims) {
+        return call(node, ATTEST, request().list(claims, Claim::write), Seal::read);
+    }
+
+    /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint's claim covers. */
+    public CompletableFuture<byte[]> page(int node, Claim covering, long first, long last) {
+        return client.callAsync(node, PAGE, covering.write(request()).number(first).number(last).toBytes());
+    }
+
+    private WireWriter request() {
+        return new WireWriter().string(tenant);
+    }
+
+    private <T> CompletableFuture<T> call(int node, String operation, WireWriter body, Function<WireReader, T> read) {
+        return client.callAsync(node, operation, body.toBytes()).thenApply(bytes -> WireReader.whole(bytes, read));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.hawser.proof;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Genesis;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.storage.FolderScan;
+import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/** Verifies all that a node has stored, from the trust root up, and changes nothing. */
+public final class FolderAudit {
+    /** {@code shards} and {@code events} leave out the directory's. */
+    public record Summary(Hash cluster, int node, int shards, long entries, long events) {}
+
+    private final Directory directory;
+    private final Proofs proofs;
+    private final Map<Integer, ChainAudit> chains = new TreeMap<>();
+    private long entries;
+    private long events;
+
+    private FolderAudit(Genesis genesis) {
+        directory = new Directory(genesis);
+        proofs = new Proofs(directory);
+    }
+
+    /** Throws {@link ProofException} at the first bad entry. {@code progress} gets the number checked so far. */
+    public static Summary verify(Path folder, TrustRoot root, LongConsumer progress) throws IOException {
+        Genesis genesis = genesis(folder);
+        root.requirePins(genesis);
+        FolderAudit audit = new FolderAudit(genesis);
+        try (FileDisk disk = FileDisk.openForReading(folder)) {
+            FolderScan scan = FolderScan.of(disk);
+            ProofException.require(scan.cluster().equals(genesis.cluster()),
+                    "its log is from cluster " + scan.cluster());
+            scan.notes().forEach(audit::applyDelta);
+            List<FolderScan.Damage> damage = scan.damage().stream().filter(each -> !each.known()).toList();
+            try {
+                scan.forEachRun((run, _) -> {
+                    audit.accept(run);
+                    progress.accept(audit.entries);
+                });
+            } catch (ProofException e) {
+                throw damage.isEmpty() ? e : new ProofException(describe(damage) + "; then " + e.getMessage());
+            }
+            ProofException.require(damage.isEmpty(), damage.isEmpty() ? "" : describe(damage));
+            int shards = (int) audit.chains.keySet().stream().filter(shard -> shard != Shards.DIRECTORY).count();
+            return new Summary(genesis.cluster(), scan.node(), shards, audit.entries, audit.events);
+        } catch (MalformedException e) {
+            throw new ProofException("a stored record does not decode: " + e.getMessage());
+        }
+    }
+
+    private static Genesis genesis(Path folder) throws IOException {
+        Path file = folder.resolve("genesis");
+        if (!Files.exists(file)) {
+            throw new IOException(
+                    folder + (Files.isDirectory(folder) ? " is not a node's data folder" : " does not exist"));
+        }
+        try {
+            return Genesis.decode(Files.readAllBytes(file));
+        } catch (MalformedException e) {
+            throw new ProofException("its genesis file is damaged");
+        }
+    }
+
+    private static String describe(List<FolderScan.Damage> damage) {
+        FolderScan.Damage first = damage.getFirst();
+        return first.bytes() + " bytes in " + first.file() + ", from log address " + first.address()
+                + ", fail their checksum";
+    }
+
+    private void applyDelta(byte[] note) {
+        Delta delta = WireReader.whole(note, in -> Delta.read(directory.cluster(), in));
+        Rejection rejection = directory.apply(delta).rejection();
+        if (rejection != null || delta.entries().getLast().index() > directory.version()) {
+            throw ProofException.at(Shards.DIRECTORY, directory.version() + 1,
+                    rejection == null ? "missing" : "refused as " + rejection.code());
+        }
+    }
+
+    private void accept(Run run) {
+        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard)).accept(run);
+        for (Entry entry : run.entries()) {
+            entries++;
+            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch batch) {
+                events += batch.draft().events().size();
+            }
+        }
+    }
+}

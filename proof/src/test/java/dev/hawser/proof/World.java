@@ -1,0 +1,180 @@
+package dev.hawser.proof;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.ShardRange;
+import dev.hawser.directory.AuthorityKey;
+import dev.hawser.directory.Genesis;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Body;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vote;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A made-up cluster of eight nodes whose keys the test holds, with one tenant on both of its shards. */
+final class World {
+    static final ShardRange BOTH = new ShardRange(0, 2, 2);
+
+    final SplittableRandom random;
+    final List<SigningKey> authorities = new ArrayList<>();
+    final List<Enrolment> successions = new ArrayList<>();
+    final List<Handover> handovers = new ArrayList<>();
+    final Genesis genesis;
+    final Hash cluster;
+    final TrustRoot root;
+    final Id128 acme;
+    final Id128 neighbour;
+    final Map<Integer, List<Entry>> logs = new HashMap<>();
+    List<Integer> directoryMembers;
+    int directoryGeneration;
+
+    World(long seed) {
+        random = new SplittableRandom(seed);
+        authorities.add(SigningKey.generate(random));
+        genesis = Genesis.create(IntStream.rangeClosed(1, 8)
+                .mapToObj(id -> new NodeSpec(id, "z" + id, "h:" + id, "h:1" + id, "h:2" + id)).toList(), 2,
+                AuthorityKey.first(authorities.getFirst().publicKey(), new byte[0]), Id128.ZERO);
+        cluster = genesis.cluster();
+        root = TrustRoot.of(cluster);
+        acme = Id128.random(random);
+        neighbour = Id128.random(random);
+        directoryMembers = genesis.voters(Shards.DIRECTORY);
+    }
+
+    /** A seal by a new key of the node, under the newest authority. */
+    Seal seal(int node, Hash statement) {
+        SigningKey key = SigningKey.generate(random);
+        long rank = KeyRank.of(authorities.size() - 1, 1);
+        return new Signer(cluster, Enrolment.issue(cluster, authorities.getLast(), node, rank, key.publicKey()), key)
+                .seal(List.of(Hash.ZERO, statement, cluster)).get(1);
+    }
+
+    List<Seal> seals(List<Integer> nodes, Hash statement) {
+        return nodes.stream().map(node -> seal(node, statement)).toList();
+    }
+
+    Checkpoint checkpoint(Entry entry, int generation, List<Integer> signers) {
+        Claim claim = new Claim(entry.shard(), entry.position(), generation);
+        return new Checkpoint(claim, seals(signers, claim.digest(cluster)));
+    }
+
+    Checkpoint checkpoint(Entry entry) {
+        return checkpoint(entry, 0, genesis.voters(entry.shard()).subList(0, 3));
+    }
+
+    Position end(int shard) {
+        List<Entry> log = logs.getOrDefault(shard, List.of());
+        return log.isEmpty() ? Position.origin(cluster, shard) : log.getLast().position();
+    }
+
+    Entry add(int shard, Body body) {
+        Entry entry = new Entry(cluster, shard, 1, end(shard).index() + 1, end(shard).hash(), body);
+        logs.computeIfAbsent(shard, _ -> new ArrayList<>()).add(entry);
+        return entry;
+    }
+
+    Entry append(String stream, long firstVersion, Event... events) {
+        return add(BOTH.shardOf(stream), batch(acme, "acme", stream, firstVersion, events));
+    }
+
+    Entry appendNeighbour(int shard) {
+        return add(shard,
+                batch(neighbour, "globex", "globex-stream", 1, Event.json("globex-id", "T", "\"globex-data\"")));
+    }
+
+    Batch batch(Id128 id, String tenant, String stream, long firstVersion, Event... events) {
+        return new Batch(firstVersion, 1_700_000_000_000L,
+                new Draft(id, tenant, stream, Id128.random(random), List.of(events)));
+    }
+
+    Control control(int shard, Roster roster, int leader, List<Integer> voters) {
+        Ballot ballot = new Ballot(shard, 1, true, leader, 7, Position.origin(cluster, shard), new Electorate(0, 0));
+        Voice voice = new Voice(7, Standing.SURE);
+        return new Control(roster, 0, new TermProof(ballot,
+                seals(voters, ballot.digest(cluster, voice)).stream().map(seal -> new Vote(voice, seal)).toList()));
+    }
+
+    void rotateAuthority() {
+        SigningKey next = SigningKey.generate(random);
+        successions.add(Enrolment.issue(cluster, authorities.getLast(), 0, KeyRank.of(authorities.size(), 0),
+                next.publicKey()));
+        authorities.add(next);
+    }
+
+    /** Moves the directory, with a checkpoint by {@code signers}, and returns the delta that shows it. */
+    Delta moveDirectory(List<Integer> to, List<Integer> signers) {
+        Roster roster = new Roster(directoryGeneration, directoryMembers, directoryGeneration + 1, to, false,
+                Roster.nodesOf(directoryMembers, to).stream().map(node -> new Roster.Member(node, 0, 0)).toList());
+        Entry learners = add(Shards.DIRECTORY, control(Shards.DIRECTORY, roster, 1, directoryMembers));
+        Entry order = add(Shards.DIRECTORY, batch(Id128.ZERO, "", "", 1, Event.json("o", "", "\"create globex\"")));
+        Delta delta = new Delta(List.of(learners, order), checkpoint(order, directoryGeneration, signers));
+        handovers.add(new Handover(learners.header(), (Control) learners.body(), List.of(order.header()),
+                delta.checkpoint()));
+        directoryGeneration++;
+        directoryMembers = to;
+        return delta;
+    }
+
+    Grounds grounds(List<Attestation.Seats> seats, List<Integer> signers) {
+        Attestation attestation = new Attestation("acme", acme, BOTH, seats);
+        return new Grounds(genesis, successions, handovers, attestation, seals(signers, attestation.digest(cluster)));
+    }
+
+    Grounds grounds() {
+        return grounds(BOTH.shards().stream().map(shard -> new Attestation.Seats(shard, 0, genesis.voters(shard)))
+                .toList(), directoryMembers.subList(0, 3));
+    }
+
+    ExportHead head() {
+        return new ExportHead(grounds(),
+                BOTH.shards().stream().map(shard -> checkpoint(logs.get(shard).getLast())).toList());
+    }
+
+    /** The page that holds one entry, as {@code viewer} is shown it. */
+    static byte[] page(Entry entry, Id128 viewer) {
+        return ExportPage.encode(_ -> new Run(List.of(entry), null), viewer, entry.index(), entry.index());
+    }
+
+    List<byte[]> pages() {
+        return BOTH.shards().stream().flatMap(shard -> logs.get(shard).stream()).map(entry -> page(entry, acme))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    static byte[] file(ExportHead head, List<byte[]> pages) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        ExportFile.writeHead(out, head);
+        for (byte[] page : pages) {
+            ExportFile.writePage(out, page);
+        }
+        return out.toByteArray();
+    }
+}
