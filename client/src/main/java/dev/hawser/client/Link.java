@@ -6,6 +6,7 @@ import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -233,6 +234,9 @@ final class Link implements NodeConnection.Listener {
     }
 
     private static String describe(Throwable failure) {
+        if (failure instanceof ClosedChannelException) {
+            return "it closed the connection";
+        }
         return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
     }
 

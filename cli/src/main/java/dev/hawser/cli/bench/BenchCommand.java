@@ -133,7 +133,7 @@ public final class BenchCommand extends HawserCommand {
         double requests = workload.requestsPerSecond() / mine.count();
         ClientOptions options = ClientOptions.defaults().withTimeout(Duration.ofSeconds(timeout))
                 .withThreads(threads(requests / CLIENT_REQUESTS_A_THREAD))
-                .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 1L << 30));
+                .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 512L << 20));
         // Reports are large, so they keep off the connections that are being timed.
         try (HawserClient client = HawserClient.connect(profile, options); Admin admin = Admin.connect(profile)) {
             Reply.Routes routes = admin.client().routes();

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 final class Pacer {
     /** Above this rate, operations leave in small bursts: a wake-up for each would cost more than the requests. */
     private static final double BURSTS_ABOVE = 20_000;
-    private static final long BURST_NANOS = 200_000;
+    private static final double BURST_NANOS_PER_RATE = 5;
+    private static final long LONGEST_BURST_NANOS = 1_000_000;
 
     private final long zero;
     private long longestLag;
@@ -27,7 +28,10 @@ final class Pacer {
     }
 
     void run(Workload workload, Part part, long seed, long warmUpNanos, ObjLongConsumer<Op> issue) {
-        long shortestSleep = workload.requestsPerSecond() / part.count() > BURSTS_ABOVE ? BURST_NANOS : 0;
+        double rate = workload.requestsPerSecond() / part.count();
+        long shortestSleep = rate > BURSTS_ABOVE
+                ? Math.min((long) (rate * BURST_NANOS_PER_RATE), LONGEST_BURST_NANOS)
+                : 0;
         SplittableRandom ramp = new SplittableRandom(seed + part.number());
         Supplier<Op> warmUp = workload.operations(~seed);
         for (Op op = warmUp.get(); op.atNanos() < warmUpNanos; op = warmUp.get()) {
@@ -69,7 +73,7 @@ final class Pacer {
         return late;
     }
 
-    static Duration cpu() {
+    private static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 }
