@@ -8,6 +8,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
 import dev.hawser.node.admin.AdminOperations;
+import dev.hawser.node.http.HttpServer;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
@@ -107,6 +108,7 @@ public final class Node implements AutoCloseable {
         ClientPort port = new ClientPort(this::handle, config.memoryBytes() / 4, refusals());
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
                 MAX_CLIENT_CONNECTIONS, port::serve, refusals()));
+        onClose(new HttpServer(this));
         wiring.start();
         Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);

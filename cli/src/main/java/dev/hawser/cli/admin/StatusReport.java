@@ -21,7 +21,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
     record NodeRow(int id, String zone, String state, int keyEpoch, Map<String, Long> rejected,
-            Map<Integer, Long> rejectedFrom, String address, int replicas, int leads, @Nullable Long directoryVersion,
+            Map<Integer, Map<String, Long>> rejectedFrom, String address, int replicas, int leads,
+            @Nullable Long directoryVersion,
             List<String> alarms, @Nullable String error) {}
 
     record ShardRow(int id, @Nullable Integer leader, long term, List<Integer> members, boolean serving, long commit,

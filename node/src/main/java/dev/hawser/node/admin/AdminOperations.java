@@ -68,10 +68,11 @@ public final class AdminOperations {
         NodeReport report = engine.report().get();
         long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
         Map<String, Long> byReason = new TreeMap<>(node.refusals().byCode());
-        Map<Integer, Long> bySender = new TreeMap<>();
+        Map<Integer, Map<String, Long>> bySender = new TreeMap<>();
         for (NodeReport.Rejected rejected : report.rejected()) {
             byReason.merge(rejected.reason().code(), rejected.count(), Long::sum);
-            bySender.merge(rejected.sender(), rejected.count(), Long::sum);
+            bySender.computeIfAbsent(rejected.sender(), _ -> new TreeMap<>()).put(rejected.reason().code(),
+                    rejected.count());
         }
         List<String> alarms = Stream.of(List.of(report.diskTrouble()), report.alarms(), node.alarms().recent())
                 .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();

@@ -1,0 +1,86 @@
+# Prometheus alert rules for nodes scraped as the job "hawser". See docs/monitoring.md.
+groups:
+  - name: hawser
+    rules:
+      - alert: HawserNodeDown
+        expr: up{job="hawser"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: "Start it, or run `hawser node remove N`."
+      - alert: HawserShardsWithoutLeader
+        expr: hawser_replicas_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} see no leader."
+          description: "`hawser status` names the missing nodes and what to do."
+      - alert: HawserNodeNotReady
+        expr: hawser_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready for 15 minutes."
+          description: "Stop no other node until it is. See `hawser status`."
+      - alert: HawserPeersUnreachable
+        expr: hawser_peers_unreachable > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} of its peers."
+          description: "Check those nodes and the network between them."
+      - alert: HawserDiskFailedOrFull
+        expr: hawser_disk_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes no writes."
+          description: "Free some space, or replace the disk and start the node empty."
+      - alert: HawserDiskFilling
+        expr: hawser_disk_free_bytes / hawser_disk_size_bytes < 0.2 and predict_linear(hawser_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+          description: "Grow it, or add nodes and run `hawser shards rebalance`."
+      - alert: HawserForgedFrames
+        expr: increase(hawser_frames_rejected_total{reason=~"bad_signature|wrong_cluster|wrong_shard|broken_chain|false_ack|conflict|equivocation|malformed"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} rejected frames as {{ $labels.reason }}."
+          description: "They changed nothing, but a node with a valid key sent them. The status page names it."
+      - alert: HawserRetiredKeyInUse
+        expr: increase(hawser_connections_refused_total{reason="retired_key"}[10m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A removed node or a retired key keeps calling {{ $labels.instance }}."
+          description: "Stop that process, or enrol the node again."
+      - alert: HawserAlarm
+        expr: increase(hawser_alarms_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} raised an alarm."
+          description: "`hawser status` shows it."
+      - alert: HawserOverloaded
+        expr: rate(hawser_requests_refused_total{code="overloaded"}[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests for load or quota."
+          description: "Add nodes, or review the tenant's quota."
+      - alert: HawserUnknownOutcomes
+        expr: rate(hawser_requests_refused_total{code="outcome_unknown"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Appends at {{ $labels.instance }} keep ending with an unknown outcome."
+          description: "Look for a slow disk or an unstable link."
+      - alert: HawserCertificateExpiring
+        expr: hawser_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "HTTPS clients will refuse {{ $labels.instance }} within 30 days."
+          description: "Run `hawser keys rotate --all`."

@@ -1,0 +1,287 @@
+openapi: 3.1.0
+info:
+  title: Hawser
+  version: '1'
+  description: A sharded, replicated, signed event log. Every node accepts every request.
+servers:
+  - url: https://{node}
+    variables:
+      node: {default: localhost, description: A node's HTTPS host and port.}
+security:
+  - key: []
+paths:
+  /v1/tenants/{tenant}/streams/{stream}/events:
+    post:
+      operationId: append
+      summary: Append events to a stream, all or nothing.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Append'}
+      responses:
+        '201':
+          description: Committed.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Appended'}
+        '200':
+          description: A repeat; this is the first result.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Appended'}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: read
+      summary: Read a page of a stream.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/direction'
+        - $ref: '#/components/parameters/token'
+      responses:
+        '200':
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Page'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/streams/{stream}/feed:
+    get:
+      operationId: streamFeed
+      summary: A stream's feed.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/lastEventId'
+      responses:
+        '200':
+          description: A page, or with Accept text/event-stream the feed as it grows.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/FeedPage'}
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/feed:
+    get:
+      operationId: tenantFeed
+      summary: A tenant's feed.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/lastEventId'
+      responses:
+        '200':
+          description: A page, or with Accept text/event-stream the feed as it grows.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/FeedPage'}
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/feed:
+    get:
+      operationId: allTenantsFeed
+      summary: Every tenant's feed. Takes a credential for all tenants.
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/lastEventId'
+      responses:
+        '200':
+          description: A page, or with Accept text/event-stream the feed as it grows.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/FeedPage'}
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/positions/{name}:
+    get:
+      operationId: loadPosition
+      summary: The cursor saved under a name.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+      responses:
+        '200':
+          description: The position.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Position'}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: savePosition
+      summary: Save a cursor under a name.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SavePosition'}
+      responses:
+        '200':
+          description: The position.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Position'}
+        default: {$ref: '#/components/responses/Problem'}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics.
+      security: []
+      responses:
+        '200':
+          description: Prometheus text.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the node is alive.
+      security: []
+      responses:
+        '200':
+          description: Alive.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether the node has caught up; 503 if not.
+      security: []
+      responses:
+        '200':
+          description: Ready.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+  /status:
+    get:
+      operationId: statusPage
+      summary: The cluster's status page. Takes an admin key.
+      security: [{key: []}, {keyAsPassword: []}]
+      responses:
+        '200':
+          description: The page.
+          content:
+            text/html:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+components:
+  securitySchemes:
+    key: {type: http, scheme: bearer}
+    keyAsPassword: {type: http, scheme: basic, description: 'For browsers: any user name, and the key as the password.'}
+  parameters:
+    tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    from: {name: from, in: query, description: The first version to return., schema: {$ref: '#/components/schemas/Version'}}
+    limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
+    direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
+    token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: Without one the feed starts at its first event., schema: {type: string}}
+    lastEventId: {name: Last-Event-ID, in: header, description: 'For server-sent events, replaces cursor.', schema: {type: string}}
+  responses:
+    Problem:
+      description: A refusal. Only 504 may have written anything.
+      content:
+        application/problem+json:
+          schema: {$ref: '#/components/schemas/Problem'}
+  schemas:
+    Name: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes of UTF-8.}
+    Version: {type: integer, format: int64, minimum: 0}
+    Append:
+      type: object
+      required: [events]
+      additionalProperties: false
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        events: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/NewEvent'}}
+    NewEvent:
+      type: object
+      oneOf: [{required: [data]}, {required: [data_base64]}]
+      additionalProperties: false
+      properties:
+        id: {$ref: '#/components/schemas/Name'}
+        type: {type: string, maxLength: 256}
+        data: {description: Any JSON value. It comes back byte for byte.}
+        data_base64: {type: string, contentEncoding: base64}
+    Appended:
+      type: object
+      required: [version, token, duplicate]
+      properties:
+        version: {$ref: '#/components/schemas/Version'}
+        token: {type: string}
+        duplicate: {type: boolean}
+    Event:
+      type: object
+      required: [version, id, type, time]
+      oneOf: [{required: [data]}, {required: [data_base64]}]
+      properties:
+        tenant: {type: string, description: In feeds only.}
+        stream: {type: string, description: In feeds only.}
+        version: {$ref: '#/components/schemas/Version'}
+        id: {type: string}
+        type: {type: string}
+        time: {type: string, format: date-time}
+        data: {description: The JSON value as it was sent.}
+        data_base64: {type: string, contentEncoding: base64}
+    Page:
+      type: object
+      required: [events, next, head, token, served_by]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        next: {type: [integer, 'null'], format: int64}
+        head: {$ref: '#/components/schemas/Version'}
+        token: {type: string}
+        served_by: {type: integer}
+    FeedPage:
+      type: object
+      required: [events, cursor, more]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        cursor: {type: string}
+        more: {type: boolean}
+    SavePosition:
+      type: object
+      required: [cursor]
+      additionalProperties: false
+      properties:
+        cursor: {type: string}
+        expected_version: {$ref: '#/components/schemas/Version'}
+    Position:
+      type: object
+      required: [cursor, version]
+      properties:
+        cursor: {type: [string, 'null']}
+        version: {$ref: '#/components/schemas/Version'}
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
+                 id_conflict, too_large, overloaded, unavailable, behind, disk_full, outcome_unknown]
+        detail: {type: string}
+        current_version: {$ref: '#/components/schemas/Version'}

@@ -1,0 +1,105 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Credential;
+import dev.hawser.directory.Directory;
+import dev.hawser.node.Node;
+import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.transport.Sockets;
+import dev.hawser.transport.TlsKey;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTPS port. Until the first caller comes, it is only a listening socket. */
+public final class HttpServer implements AutoCloseable {
+    /** Several failovers long, and shorter than most HTTP clients' own patience. */
+    private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Node node;
+    private final Channel listening;
+    private @Nullable HttpApi api;
+    private @Nullable NodeKeys keys;
+    private @Nullable SslContext tls;
+
+    public HttpServer(Node node) throws IOException {
+        this.node = node;
+        listening = Sockets.listen(node.threads().network(), "HTTPS", node.config().listenHttp(),
+                new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                });
+    }
+
+    @Override
+    public void close() {
+        listening.close().awaitUninterruptibly();
+        List<Channel> open;
+        synchronized (this) {
+            open = api == null ? List.of() : api.admission().channels();
+        }
+        open.stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
+    }
+
+    private void accept(Channel channel) {
+        HttpApi shared = api();
+        if (shared.admission().admit(channel) && channel.parent().isOpen()) {
+            channel.pipeline().addLast(tls().newHandler(channel.alloc()));
+            shared.attach(channel);
+        } else {
+            var _ = channel.close();
+        }
+    }
+
+    private synchronized HttpApi api() {
+        if (api == null) {
+            api = assemble(node);
+        }
+        return api;
+    }
+
+    /** Follows key rotations. */
+    private synchronized SslContext tls() {
+        NodeKeys current = node.keys();
+        if (tls == null || !current.equals(keys)) {
+            keys = current;
+            tls = TlsKey.build(current.tls().server());
+        }
+        return tls;
+    }
+
+    static HttpApi assemble(Node node) {
+        HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
+        Forwarder forwarder = new Forwarder(node.engine()::handle, client::send);
+        Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder);
+        HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
+        Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
+        api.router().add("GET", "/metrics", _ -> monitoring.metrics())
+                .add("GET", "/readyz", monitoring::readiness)
+                .add("GET", "/status", new StatusEndpoint(backend, client, node.threads().offload(true)));
+        return api;
+    }
+
+    private record NodeBackend(String cluster, Directory directory, Forwarder forwarder) implements Backend {
+        @Override
+        public Caller identify(String key) {
+            Credential credential = directory.authenticate(key);
+            return credential == null ? Caller.STRANGER : credential.admin() ? Caller.ADMIN : Caller.KNOWN;
+        }
+
+        @Override
+        public CompletableFuture<Reply> send(Request request) {
+            return forwarder.send(request);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
+import dev.hawser.engine.Counters;
+import dev.hawser.engine.NodeReport;
+import dev.hawser.node.Node;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.transport.Refusal;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One scrape, read from counters that the node keeps anyway. No label names a tenant, a stream or a shard. */
+final class Metrics {
+    private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+    private Metrics() {}
+
+    static Response scrape(Node node, NodeReport report, HttpApi api, long forwarded) {
+        Metrics metrics = new Metrics();
+        metrics.work(node.engine().counters());
+        metrics.rejections(node, report);
+        metrics.replicas(report);
+        metrics.health(node, report);
+        metrics.http(api, forwarded);
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, metrics.all.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), Map.of(), null);
+    }
+
+    private void work(Counters counters) {
+        for (Counters.Kind kind : Counters.Kind.values()) {
+            String name = kind.name().toLowerCase(Locale.ROOT);
+            counter(name, "Count of " + name.replace('_', ' ') + " on this node.", counters.get(kind));
+        }
+        // A misrouted request is passed on, not refused.
+        counter("requests_refused", "Clients' requests that this node refused.",
+                Stream.of(ErrorCode.values()).filter(code -> code != ErrorCode.MISROUTED)
+                        .collect(Collectors.toMap(code -> Labels.of("code", code.code()), counters::refused)));
+    }
+
+    private void rejections(Node node, NodeReport report) {
+        // Every reason is present from the start, so that an alert sees its first increase.
+        counter("frames_rejected", "Peers' frames rejected.", Stream.of(Rejection.values()).collect(Collectors
+                .toMap(reason -> Labels.of("reason", reason.code()), node.engine().counters().rejections()::total)));
+        counter("frames_rejected_by_sender", "Peers' frames rejected, by the node that sent them.",
+                report.rejected().stream().collect(Collectors.toMap(
+                        each -> Labels.of("sender", String.valueOf(each.sender()), "reason", each.reason().code()),
+                        NodeReport.Rejected::count)));
+        counter("connections_refused", "Connections refused on the peer and client ports.", Stream.of(Refusal.values())
+                .collect(Collectors.toMap(reason -> Labels.of("reason", reason.code()), node.refusals()::count)));
+    }
+
+    private void replicas(NodeReport report) {
+        List<NodeReport.ReplicaReport> replicas = report.replicas();
+        gauge("replicas", "Replicas on this node, the directory's included.", replicas.size());
+        gauge("replicas_leading", "Replicas that lead and take appends.",
+                (double) replicas.stream().filter(NodeReport.ReplicaReport::writable).count());
+        gauge("replicas_leaderless", "Replicas that see no leader at work.",
+                (double) replicas.stream().filter(replica -> replica.leader() == 0).count());
+        gauge("replicas_catching_up", "Replicas that have yet to prove that they are current.",
+                (double) replicas.stream().filter(replica -> replica.standing() != Standing.SURE).count());
+        gauge("entries_uncommitted", "Entries held here and not known to be committed.",
+                (double) replicas.stream().mapToLong(replica -> replica.last() - replica.committed().index()).sum());
+    }
+
+    private void health(Node node, NodeReport report) {
+        gauge("node_id", "This node's id.", report.node());
+        gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(report) == null ? 1 : 0);
+        gauge("peers_unreachable", "Nodes that share a shard with this one and are not heard.",
+                report.unreachable().size());
+        gauge("directory_version", "The version of this node's copy of the directory.",
+                (double) report.directoryVersion());
+        gauge("key_epoch", "The epoch of the key that this node signs with.", KeyRank.epoch(report.keyRank()));
+        gauge("certificate_expiry_timestamp_seconds", "When HTTPS clients stop accepting this node's certificate.",
+                (double) node.keys().expiry().getEpochSecond());
+        gauge("disk_healthy", "0 if the disk is full or has failed.", report.diskTrouble().isEmpty() ? 1 : 0);
+        gauge("disk_backlog_bytes", "Bytes written and not yet durable.",
+                (double) node.engine().store().backlogBytes());
+        File data = node.config().data().toFile();
+        gauge("disk_free_bytes", "Free space on the data folder's file system.", (double) data.getUsableSpace());
+        gauge("disk_size_bytes", "The size of the data folder's file system.", (double) data.getTotalSpace());
+        Runtime runtime = Runtime.getRuntime();
+        gauge("heap_used_bytes", "The process's Java heap in use.",
+                (double) (runtime.totalMemory() - runtime.freeMemory()));
+        gauge("heap_max_bytes", "The limit of the process's Java heap.", (double) runtime.maxMemory());
+        counter("cpu_seconds", "The process's CPU time.",
+                (double) ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000);
+    }
+
+    private void http(HttpApi api, long forwarded) {
+        counter("http_responses", "HTTP responses sent.", api.responsesByStatus().entrySet().stream().collect(
+                Collectors.toMap(each -> Labels.of("status", each.getKey().toString()),
+                        each -> each.getValue().sum())));
+        counter("http_forwarded", "Requests passed on for HTTP callers.", forwarded);
+        gauge("http_connections", "Open HTTP connections.", api.admission().connections());
+        gauge("http_event_streams", "Feeds being followed as server-sent events.", api.eventStreams());
+    }
+
+    private void counter(String name, String help, Number value) {
+        counter(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void counter(String name, String help, Map<Labels, ? extends Number> values) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder().name("hawser_" + name).help(help);
+        values.forEach((labels, value) -> counter
+                .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+        all.metricSnapshot(counter.build());
+    }
+
+    private void gauge(String name, String help, double value) {
+        all.metricSnapshot(GaugeSnapshot.builder().name("hawser_" + name).help(help)
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build()).build());
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.engine.NodeReport;
+import dev.hawser.node.Node;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** {@code /metrics} and {@code /readyz}. Anyone may ask, so both answer from results that are at most a second old. */
+final class Monitoring {
+    private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PATIENCE_SECONDS = 3;
+
+    private final Recent<NodeReport> report;
+    private final Recent<Response> metrics;
+
+    Monitoring(Node node, HttpApi api, LongSupplier forwarded) {
+        report = new Recent<>(() -> node.engine().report().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE,
+                        "the node's engine is stuck, or has stopped after a disk failure; see its log"))));
+        metrics = new Recent<>(() -> report.get().thenApplyAsync(
+                latest -> Metrics.scrape(node, latest, api, forwarded.getAsLong()), node.threads().offload(true)));
+    }
+
+    CompletableFuture<Response> metrics() {
+        return metrics.get();
+    }
+
+    CompletableFuture<Response> readiness(Call call) {
+        return report.get().thenApplyAsync(latest -> {
+            Problem problem = whyNotReady(latest);
+            if (problem != null) {
+                throw problem;
+            }
+            return Response.text("ready\n");
+        }, call.loop());
+    }
+
+    static @Nullable Problem whyNotReady(NodeReport report) {
+        if (!report.diskTrouble().isEmpty()) {
+            return Problem.of(ErrorCode.DISK_FULL, "this node's disk is full or has failed; see its log");
+        }
+        if (!report.ready()) {
+            return Problem.of(ErrorCode.BEHIND, "this node has not caught up since it started; see `hawser status`");
+        }
+        // One shard's outage must not take all its nodes out of a load balancer; being cut off from most should.
+        long leaderless = report.replicas().stream().filter(replica -> replica.leader() == 0).count();
+        return 2 * leaderless > report.replicas().size()
+                ? Problem.of(ErrorCode.UNAVAILABLE, "most of this node's replicas see no leader; see `hawser status`")
+                : null;
+    }
+
+    private static final class Recent<T> {
+        private final Supplier<CompletableFuture<T>> source;
+        private @Nullable CompletableFuture<T> latest;
+        private long askedAt;
+
+        Recent(Supplier<CompletableFuture<T>> source) {
+            this.source = source;
+        }
+
+        synchronized CompletableFuture<T> get() {
+            if (latest == null || (latest.isDone() && System.nanoTime() - askedAt > FRESH_NANOS)) {
+                askedAt = System.nanoTime();
+                latest = source.get();
+            }
+            return latest;
+        }
+    }
+}
