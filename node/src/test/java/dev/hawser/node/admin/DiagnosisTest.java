@@ -51,7 +51,7 @@ class DiagnosisTest {
                         leader == node.id(), Roster.founding(voters), 1, 1);
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, List.of(),
-                    Map.of("malformed", 2L), Map.of(3, 2L), List.of(), replicas);
+                    Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
