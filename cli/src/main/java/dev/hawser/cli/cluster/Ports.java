@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /** A node's three ports are consecutive: peer, client, HTTPS. */
 public final class Ports {
     public static final int PER_NODE = 3;
-    static final int USUAL_BASE = 7400;
+    public static final int USUAL_BASE = 7400;
     static final int LAST = 65535;
     /** Below the range that systems use for outgoing connections. */
     private static final int FIRST_SPARE = 10_000;
@@ -20,7 +20,7 @@ public final class Ports {
 
     private Ports() {}
 
-    static NodeSpec node(int id, String zone, String host, int firstPort) {
+    public static NodeSpec node(int id, String zone, String host, int firstPort) {
         return new NodeSpec(id, zone, host + ":" + firstPort, host + ":" + (firstPort + 1),
                 host + ":" + (firstPort + 2));
     }
@@ -32,7 +32,7 @@ public final class Ports {
                 .orElseThrow(() -> CliException.failed("found no " + nodes * PER_NODE + " free ports in a row"));
     }
 
-    static OptionalInt firstBusy(int base, int nodes) {
+    public static OptionalInt firstBusy(int base, int nodes) {
         return IntStream.range(base, base + nodes * PER_NODE).filter(port -> !isFree(port)).findFirst();
     }
 

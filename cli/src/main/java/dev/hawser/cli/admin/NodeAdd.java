@@ -1,0 +1,149 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.Limits;
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.cluster.LocalNode;
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.Planner;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.Bundle;
+import dev.hawser.node.ClusterFounder;
+import dev.hawser.node.NodeConfig;
+import dev.hawser.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code node add}. */
+@Command(description = "Add a node, and write the bundle that it runs from. In a local cluster, also start it and give it its share of the shards.")
+public final class NodeAdd extends AdminCommand {
+    record Added(int node, String zone, String config, boolean started, int shardsMoved) {}
+
+    @Option(names = "--dir", paramLabel = "D", description = "The local cluster (default: the profile's folder).")
+    private @Nullable Path dir;
+
+    @Option(names = "--host", paramLabel = "HOST", description = "For a real machine: the name or address that others dial.")
+    private @Nullable String host;
+
+    @Option(names = "--port", paramLabel = "P", description = "The first of its three ports: peers, clients, HTTPS (default: 7400, or in a local cluster the next).")
+    private @Nullable Integer port;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Its zone (default, in a local cluster: the smallest).")
+    private @Nullable String zone;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "For a real machine: a new folder for its bundle.")
+    private @Nullable Path out;
+
+    @Mixin
+    private Waiting waiting = new Waiting();
+
+    @Override
+    protected void checkUsage() {
+        requireUsage((host == null) == (out == null) && (host == null || (zone != null && dir == null)),
+                "for a real machine give --host, --zone and --out; for a local cluster, neither --host nor --out");
+        requireUsage(port == null || (port >= 1 && port <= 65_533), "--port is from 1 to 65533");
+        String problem = zone == null ? null : Limits.nameProblem("zone", zone);
+        requireUsage(problem == null, String.valueOf(problem));
+    }
+
+    @Override
+    protected Path adminProfile() {
+        return dir != null && !hasProfile() ? ClusterFounder.adminProfile(dir) : profilePath();
+    }
+
+    @Override
+    protected void run(Admin admin) throws IOException, InterruptedException {
+        if (host == null || out == null || zone == null) {
+            addLocal(admin);
+            return;
+        }
+        int id = admin.directory().topology().nodes().size() + 1;
+        NodeSpec node = Ports.node(id, zone, host, Objects.requireNonNullElse(port, Ports.USUAL_BASE));
+        Bundle bundle = enrol(admin, node, out);
+        print(new Added(id, zone, bundle.config().toString(), false, 0), "Added node " + id + ". Move " + out + " to "
+                + host + ", start it there with `hawser node run --config " + NodeConfig.FILE_NAME
+                + "`, then run `hawser shards rebalance`.");
+    }
+
+    private void addLocal(Admin admin) throws IOException, InterruptedException {
+        Path folder = dir != null ? dir : Objects.requireNonNull(profilePath().toAbsolutePath().getParent());
+        requireUsage(dir != null || LocalCluster.existsIn(folder),
+                "give --dir for a local cluster, or --host, --zone and --out for a real machine");
+        LocalCluster cluster = LocalCluster.open(folder);
+        if (!cluster.genesis().cluster().equals(admin.cluster())) {
+            throw CliException.failed(folder + " holds another cluster than the profile's");
+        }
+        Topology topology = admin.directory().topology();
+        int id = topology.nodes().size() + 1;
+        LocalNode last = cluster.nodes().reversed().stream().filter(each -> each.id() < id).findFirst().orElseThrow();
+        int first = Objects.requireNonNullElse(port, Addresses.parse(last.peer()).getPort() + Ports.PER_NODE);
+        Ports.firstBusy(first, 1).ifPresent(busy -> {
+            throw CliException.failed("port " + busy + " is in use; choose three free ones with --port");
+        });
+        NodeSpec node = Ports.node(id, zone != null ? zone : smallestZone(topology), "127.0.0.1", first);
+        Bundle bundle = enrol(admin, node, ClusterFounder.bundleFolder(folder, id));
+        cluster.rescan();
+        cluster.start(id);
+        int moved = new Mover(admin, waiting, terminal()).run(now -> Planner.rebalance(now, _ -> 1)).size();
+        print(new Added(id, node.zone(), bundle.config().toString(), true, moved),
+                "Added and started node " + id + ". " + Mover.summary(moved, waiting));
+    }
+
+    private static String smallestZone(Topology topology) {
+        Map<String, Integer> sizes = new TreeMap<>();
+        topology.nodes().forEach(node -> sizes.merge(node.spec().zone(), node.removed() ? 0 : 1, Integer::sum));
+        return Collections.min(sizes.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    /** The bundle is written first, so the directory never names a node whose keys are lost. */
+    private static Bundle enrol(Admin admin, NodeSpec node, Path folder)
+            throws IOException, InterruptedException {
+        Bundle bundle = new Bundle(folder);
+        if (!awaitsItsOrder(bundle, admin, node)) {
+            Bundle.create(folder, admin.calls().genesis(), admin.directory().topology(), admin.authority(), node,
+                    Map.of());
+        }
+        try {
+            admin.awaitSpread(admin.order(List.of(new Change.AddNode(node))));
+        } catch (CliException refusal) {
+            if (refusal.exitCode() != CliException.UNKNOWN) {
+                discard(bundle);
+            }
+            throw refusal;
+        }
+        return bundle;
+    }
+
+    /** Whether an interrupted run left this same node's bundle. */
+    private static boolean awaitsItsOrder(Bundle bundle, Admin admin, NodeSpec node) throws IOException {
+        if (!Files.exists(bundle.config())) {
+            return false;
+        }
+        NodeConfig config = NodeConfig.load(bundle.config());
+        return config.node() == node.id() && config.cluster().equals(admin.cluster())
+                && config.listenPeer().equals(node.peer());
+    }
+
+    /** Its keys would be valid for whichever node gets that id. */
+    private static void discard(Bundle bundle) throws IOException {
+        try (Stream<Path> keys = Files.list(bundle.keys())) {
+            for (Path file : Stream.concat(keys, Stream.of(bundle.keys(), bundle.genesisFile(), bundle.config()))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}
