@@ -20,11 +20,10 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
   </fileSets>
-  <dependencySets>
-    <dependencySet>
+  <files>
+    <file>
+      <source>${project.build.directory}/hawser.jar</source>
       <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <scope>runtime</scope>
-    </dependencySet>
-  </dependencySets>
+    </file>
+  </files>
 </assembly>

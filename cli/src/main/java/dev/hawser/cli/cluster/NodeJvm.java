@@ -54,7 +54,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders", "-XX:-UsePerfData",
-                "-Xlog:aot*=off,cds*=off", "-XX:+ExitOnOutOfMemoryError", "-Xmx" + heapMib() + "m",
+                "-Dio.netty.jfr.enabled=false", "-Xlog:aot*=off,cds*=off", "-XX:+ExitOnOutOfMemoryError",
+                "-Xmx" + heapMib() + "m",
                 "-XX:ActiveProcessorCount=" + coresPerProcess()));
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
             command.addAll(heapMib() < 512 || coresPerProcess() == 1
