@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.transport.Turn;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,10 @@ final class EngineLoop {
     }
 
     private void run() {
+        Turn.of(this::step);
+    }
+
+    private void step() {
         if (step == null) {
             return;
         }
@@ -57,9 +62,8 @@ final class EngineLoop {
         }
         try {
             long nanos = step.getAsLong();
-            if (nanos <= 0) {
-                wake();
-            } else if (!woken.get()) {
+            // Even a step that is due now goes through the timer, which lets the sockets of a shared loop go first.
+            if (!woken.get()) {
                 timer = loop.schedule(this::run, nanos, TimeUnit.NANOSECONDS);
             }
         } catch (RuntimeException | Error bug) {

@@ -22,6 +22,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService logWriters;
     private final ExecutorService housekeeping;
     private final ExecutorService reads;
+    private final Executor groupedReads;
     private final ExecutorService bulk;
     private final ExecutorService keys = pool("hawser-keys", 1);
 
@@ -34,6 +35,7 @@ public final class NodeThreads implements AutoCloseable {
         network = Sockets.loops("hawser-net", networkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
+        groupedReads = new BatchingExecutor(reads);
         bulk = pool("hawser-bulk", Math.clamp(cores / 4, 1, 4));
     }
 
@@ -65,7 +67,7 @@ public final class NodeThreads implements AutoCloseable {
 
     /** For work that waits for the disk. Bulk work has threads of its own, so that it delays nothing else. */
     public Executor offload(boolean isBulk) {
-        return isBulk ? bulk : reads;
+        return isBulk ? bulk : groupedReads;
     }
 
     double coresPerNode() {

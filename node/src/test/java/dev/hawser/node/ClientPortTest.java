@@ -20,7 +20,9 @@ import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +52,7 @@ class ClientPortTest implements NodeConnection.Listener {
     private ClusterFounder.Founded cluster;
     private KnownTrust trust;
     private KeyRing keys;
+    private ClientPort port;
     private Acceptor acceptor;
 
     @BeforeEach
@@ -58,7 +61,7 @@ class ClientPortTest implements NodeConnection.Listener {
         Path keysFolder = cluster.bundles().getFirst().keys();
         trust = new KnownTrust(keysFolder, cluster.genesis().cluster());
         keys = new KeyRing(keysFolder, cluster.genesis().cluster(), 1, trust);
-        ClientPort port = new ClientPort(
+        port = new ClientPort(
                 (request, reply) -> held.add(() -> reply.accept(new Reply.Appended(1, request.key(), false))), 16 << 20,
                 refusals);
         acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
@@ -100,6 +103,22 @@ class ClientPortTest implements NodeConnection.Listener {
         open(cluster.admin(), 1, 0).send(1, new Request.Call("k", "op", new byte[5 << 20]));
         until("it is counted", () -> closed.get() && refusals.count(Refusal.OVERSIZED) == 1);
         assertTrue(held.isEmpty());
+    }
+
+    @Test
+    void clientsThatSitOnHalfAFrameMakeWayForOthers() throws IOException {
+        acceptor.close();
+        acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 100, port::serve,
+                refusals);
+        SslContext tls = cluster.admin().tls();
+        for (int i = 0; i < 8; i++) {
+            Sockets.dial(loops.next(), tls, address, 5000, secured -> secured.channel()
+                    .writeAndFlush(Unpooled.buffer().writeInt(4 << 20).writeZero(3 << 20))).join()
+                    .awaitUninterruptibly();
+        }
+        until("those beyond 16 MiB are closed", () -> refusals.count(Refusal.STALLED) == 3);
+        open(cluster.admin(), 1, 0).send(1, new Request.Routes("k"));
+        until("another client is served", () -> held.size() == 1);
     }
 
     @Test

@@ -7,6 +7,8 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -24,20 +26,43 @@ public final class ClientPort {
     private final Consumer<Refusal> refused;
     private final long budgetBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
     /**
      * @param handler replies exactly once, on any thread
-     * @param budgetBytes bounds the unanswered requests of all connections; one connection may take half
+     * @param budgetBytes bounds the unanswered requests of all connections, of which one may take half; and, as much
+     *     again, their incomplete frames and unsent replies
      */
     public ClientPort(BiConsumer<Request, Consumer<Reply>> handler, long budgetBytes, Consumer<Refusal> refused) {
         this.handler = handler;
         this.refused = refused;
-        this.budgetBytes = Math.max(budgetBytes, 2L * NodeConnection.MAX_REQUEST_FRAME_BYTES);
+        this.budgetBytes = Math.max(budgetBytes, 4L * NodeConnection.MAX_REQUEST_FRAME_BYTES);
     }
 
     /** Serves a connection. Call it on the connection's event loop. */
     public void serve(Sockets.Secured secured) {
-        new Session(secured.channel()).attach(NodeConnection.MAX_REQUEST_FRAME_BYTES);
+        Session session = new Session(secured.channel());
+        sessions.add(session);
+        session.attach(NodeConnection.MAX_REQUEST_FRAME_BYTES);
+    }
+
+    /** Closes the connections that have sat longest on buffers, so that a few stalled clients cannot starve the rest. */
+    private synchronized void shed() {
+        while (bufferedBytes.get() > budgetBytes) {
+            Session stalest = null;
+            for (Session session : sessions) {
+                if (session.buffered > 0 && (stalest == null || session.movedNanos - stalest.movedNanos < 0)) {
+                    stalest = session;
+                }
+            }
+            if (stalest == null) {
+                return;
+            }
+            stalest.release();
+            stalest.close();
+            refused.accept(Refusal.STALLED);
+        }
     }
 
     private record Answer(long id, Reply reply) {}
@@ -45,6 +70,12 @@ public final class ClientPort {
     private final class Session extends Framed<Answer> {
         private final AtomicInteger inFlight = new AtomicInteger();
         private final AtomicLong inFlightBytes = new AtomicLong();
+        private volatile long buffered;
+        /** When this connection last held nothing, finished a frame or had a write taken. */
+        private volatile long movedNanos;
+        private boolean released;
+        private int partBytes;
+        private int refusedSinceWrite;
 
         Session(Channel channel) {
             super(channel);
@@ -55,13 +86,18 @@ public final class ClientPort {
             if (!frame.hasRemaining() && channel.isWritable()) {
                 sendEmptyFrame();
             }
+            int items = 0;
             for (WireReader in = new WireReader(frame); in.hasMore();) {
+                WireReader.require(++items <= BATCH_ITEMS, "too many requests in one frame");
                 int start = frame.position();
                 long id = in.number();
                 Request request = Request.read(in);
                 admit(id, request, frame.position() - start + REQUEST_OVERHEAD_BYTES);
             }
-            if (unsentBytes() > budgetBytes / 8) {
+            if (items > 0) {
+                movedNanos = System.nanoTime();
+            }
+            if (unsentBytes() > budgetBytes / 8 || refusedSinceWrite > BATCH_ITEMS) {
                 // The client is not reading its replies, so it gets no more of them.
                 channel.config().setAutoRead(false);
             }
@@ -71,6 +107,7 @@ public final class ClientPort {
             // Refusing keeps the connection moving: its pings are still answered, and the client learns at once.
             if (inFlight.get() >= NodeConnection.MAX_IN_FLIGHT || inFlightBytes.get() + bytes > budgetBytes / 2
                     || heldBytes.get() + bytes > budgetBytes) {
+                refusedSinceWrite++;
                 enqueue(new Answer(id, BUSY));
                 return;
             }
@@ -88,7 +125,47 @@ public final class ClientPort {
         }
 
         @Override
+        protected void partlyReceived(int bytes) {
+            partBytes = bytes;
+            account();
+        }
+
+        @Override
+        protected void written() {
+            refusedSinceWrite = 0;
+            account();
+        }
+
+        private void account() {
+            long bytes = partBytes + unsentBytes();
+            if (bytes != buffered && setBuffered(bytes) > budgetBytes) {
+                shed();
+            }
+        }
+
+        /** Returns the port's total. */
+        private synchronized long setBuffered(long bytes) {
+            if (released) {
+                return 0;
+            }
+            if (buffered == 0) {
+                movedNanos = System.nanoTime();
+            }
+            long change = bytes - buffered;
+            buffered = bytes;
+            return bufferedBytes.addAndGet(change);
+        }
+
+        private synchronized void release() {
+            setBuffered(0);
+            released = true;
+            sessions.remove(this);
+        }
+
+        @Override
         protected void sent() {
+            movedNanos = System.nanoTime();
+            account();
             if (!channel.config().isAutoRead() && unsentBytes() <= budgetBytes / 8) {
                 channel.config().setAutoRead(true);
             }
@@ -108,6 +185,7 @@ public final class ClientPort {
 
         @Override
         protected void closed(@Nullable Throwable cause) {
+            release();
             Refusal refusal = cause == null ? null : Refusal.of(cause);
             if (refusal != null) {
                 refused.accept(refusal);

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     private static final int LENGTH_BYTES = 4;
     /** Items share a frame until it reaches this size. */
-    protected static final int BATCH_BYTES = 256 << 10;
+    private static final int BATCH_BYTES = 256 << 10;
+    protected static final int BATCH_ITEMS = 4096;
     private static final int FLUSH_BYTES = 1 << 20;
     private static final int KEPT_SCRATCH_BYTES = 4 << 20;
     private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
@@ -34,6 +35,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable drain = this::drain;
+    private final Runnable scheduleDrain = this::scheduleDrain;
     private volatile long heardNanos = System.nanoTime();
     private @Nullable Throwable failure;
 
@@ -55,11 +57,25 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     /** Starts reading. Call it on the event loop. */
     protected final void attach(int maxFrameBytes) {
         channel.pipeline().addLast(
-                new LengthFieldBasedFrameDecoder(maxFrameBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES), this);
+                new LengthFieldBasedFrameDecoder(maxFrameBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES) {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+                        super.channelRead(context, bytes);
+                        partlyReceived(actualReadableBytes());
+                    }
+                }, this);
     }
 
     protected final void enqueue(T item) {
         outbox.add(item);
+        if (sharesFrames()) {
+            Turn.atEnd(scheduleDrain);
+        } else {
+            scheduleDrain();
+        }
+    }
+
+    private void scheduleDrain() {
         if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
             try {
                 channel.eventLoop().execute(drain);
@@ -95,8 +111,14 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** A batch has been written; {@link #unsentBytes()} counts what the socket did not take. */
+    protected void written() {}
+
     /** The socket has taken some bytes. Called on the event loop. */
     protected void sent() {}
+
+    /** After each read: how much of an incomplete frame is held. Called on the event loop. */
+    protected void partlyReceived(int bytes) {}
 
     private void drain() {
         drainScheduled.set(false);
@@ -109,9 +131,10 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         try {
             while (!outbox.isEmpty() && (batch == null || batch.readableBytes() < FLUSH_BYTES)) {
                 out.reset();
+                int items = 0;
                 do {
                     encode(outbox.remove(), out);
-                } while (sharesFrames() && out.size() < BATCH_BYTES && !outbox.isEmpty());
+                } while (sharesFrames() && out.size() < BATCH_BYTES && ++items < BATCH_ITEMS && !outbox.isEmpty());
                 if (batch == null) {
                     batch = channel.alloc().directBuffer(LENGTH_BYTES + out.size());
                 }
@@ -128,12 +151,13 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
                 unsentBytes.addAndGet(-bytes);
                 sent();
             });
+            written();
         }
         if (out.array().length > KEPT_SCRATCH_BYTES) {
             SCRATCH.remove();
         }
-        if (!outbox.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            channel.eventLoop().execute(drain);
+        if (!outbox.isEmpty()) {
+            scheduleDrain();
         }
     }
 
@@ -150,7 +174,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         ByteBuf frame = (ByteBuf) message;
         try {
             if (failure == null) {
-                received(frame.nioBuffer());
+                Turn.of(() -> received(frame.nioBuffer()));
             }
         } finally {
             frame.release();

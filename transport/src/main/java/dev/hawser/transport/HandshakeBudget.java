@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds one port's unauthenticated connections in number and rate, without letting them shut others out.
  *
- * <p>A newcomer is never turned away for lack of room: the oldest silent connection makes way. Only handshakes that do
- * not succeed use up the rate, and a host that has authenticated before has a rate of its own.
+ * <p>A newcomer is never turned away for lack of room: the oldest silent connection makes way. A handshake that
+ * succeeds uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own.
  */
 final class HandshakeBudget {
     static final int MAX_WAITING = 512;
@@ -81,11 +81,11 @@ final class HandshakeBudget {
         return true;
     }
 
-    /** Refunds the handshake, and returns how many connections are still unauthenticated. */
+    /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
     synchronized int succeeded(Waiter waiter) {
         Bucket bucket = shaking.remove(waiter);
         if (bucket != null) {
-            bucket.give(NANOS_EACH);
+            bucket.give(NANOS_EACH - NANOS_EACH / 10);
         }
         known.computeIfAbsent(waiter.source(), host -> new Bucket());
         if (known.size() > KNOWN_HOSTS) {

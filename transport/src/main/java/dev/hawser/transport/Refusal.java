@@ -33,6 +33,8 @@ public enum Refusal {
     TWIN,
     /** A frame is longer than the port allows. */
     OVERSIZED,
+    /** A client sat on half a frame, or on unread replies, while the port needed the memory. */
+    STALLED,
     /** A frame does not decode. */
     MALFORMED;
 

@@ -12,8 +12,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -25,6 +28,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
@@ -41,6 +45,8 @@ import javax.net.ssl.SSLSession;
 public final class Sockets {
     /** Long enough for hundreds of cold JVMs that start together on one machine. */
     public static final int HANDSHAKE_MILLIS = 10_000;
+    /** How long tasks may keep a loop from its sockets. Netty's default is a second. */
+    private static final int TASK_QUANTUM_MILLIS = 1;
 
     /** An open connection whose other end has proved its identity, with {@code chain}, as this end has its own. */
     public record Secured(Channel channel, Identity local, Identity remote, List<X509Certificate> chain) {}
@@ -50,7 +56,13 @@ public final class Sockets {
     /** Daemon threads, each started when it is first needed. */
     public static EventLoopGroup loops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+                return new SingleThreadIoEventLoop(this, executor, handlers, Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(), TASK_QUANTUM_MILLIS);
+            }
+        };
     }
 
     /** Binds a port, or throws an error that names it and the cause. */

@@ -25,10 +25,9 @@ class HandshakeBudgetTest {
     }
 
     @Test
-    void successfulHandshakesAreFree() {
-        for (int i = 0; i < 10 * HandshakeBudget.BURST; i++) {
-            assertTrue(succeed(i % 200));
-        }
+    void successfulHandshakesCostATenth() {
+        assertTrue(succeed(1));
+        assertEquals(10 * HandshakeBudget.BURST - 9, IntStream.range(0, 5000).filter(i -> succeed(1)).count());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hawser.node.links;
 
+import dev.hawser.transport.Refusal;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
@@ -15,6 +16,14 @@ public record Hello(Lane lane, long boot, long serial, String refusal) {
 
     public void write(WireWriter out) {
         out.u8(VERSION).u8(lane.ordinal()).i64(boot).number(serial).string(refusal);
+    }
+
+    String explainRefusal(int refuser) {
+        String told = "node " + refuser + " refuses this node: " + refusal;
+        if (refusal.equals(Refusal.RETIRED_KEY.code())) {
+            return told + "; it has been removed, or needs a new key from `hawser keys enrol`";
+        }
+        return refusal.equals(Refusal.TWIN.code()) ? told + "; another process runs with this node's keys" : told;
     }
 
     static Hello read(WireReader in) {

@@ -4,6 +4,7 @@ import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.transport.Framed;
 import dev.hawser.transport.Refusal;
+import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -25,6 +26,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     /** Frames not yet encoded have no size to count, so they are bounded in number. */
     private static final int ROOM_FRAMES = 64;
     private static final int MAX_FRAMES = 4096;
+    private static final int MAX_HELLO_BYTES = 256;
 
     final Peer peer;
     final List<X509Certificate> chain;
@@ -67,6 +69,12 @@ final class Link extends Framed<Consumer<WireWriter>> {
         }, Sockets.HANDSHAKE_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> helloDeadline.cancel(false));
         return this;
+    }
+
+    /** Closes the link, and ignores whatever of it has yet to be read. */
+    void cut() {
+        admitted = false;
+        close();
     }
 
     void whenClosed(Runnable action) {
@@ -136,6 +144,13 @@ final class Link extends Framed<Consumer<WireWriter>> {
         frame.accept(out);
         queued.decrementAndGet();
         framesSent.incrementAndGet();
+    }
+
+    @Override
+    protected void partlyReceived(int bytes) {
+        if (!admitted && bytes > MAX_HELLO_BYTES && isOpen()) {
+            fail(new RefusedException(Refusal.OVERSIZED, "a frame before the link is admitted"));
+        }
     }
 
     @Override

@@ -1,11 +1,9 @@
 package dev.hawser.node.links;
 
-import dev.hawser.api.KeyRank;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -14,11 +12,9 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -33,24 +29,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerLinks implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 8192;
-    /** One key cannot fill the port. Two are in use; the rest are being replaced. */
-    private static final int MAX_CONNECTIONS_EACH = 16;
     /** How long a replaced connection is still read, for the frames on their way. */
     private static final int LINGER_MILLIS = 2000;
 
     private final LinkSettings settings;
     private final LinkHost host;
     private final KeyRing keys;
-    private final KnownTrust trust;
+    private final KeyWatch watch;
     private final EventLoop loop;
     private final Dialler dialler;
     private final Pulses pulses;
     private final Acceptor acceptor;
     private final Map<Integer, PeerState> states = new ConcurrentHashMap<>();
-    private final Set<Link> all = new HashSet<>();
     private final Queue<Link> paused = new ConcurrentLinkedQueue<>();
     private @Nullable Future<?> ticker;
-    private int authorityFloor;
     private boolean closed;
 
     /** Binds the peer port. Connections are turned away until {@link #start}. */
@@ -59,7 +51,7 @@ public final class PeerLinks implements AutoCloseable {
         this.settings = settings;
         this.host = host;
         this.keys = keys;
-        this.trust = trust;
+        watch = new KeyWatch(trust);
         this.loop = pulseLoop;
         dialler = new Dialler(this, settings, host, keys, network, this::control);
         pulses = new Pulses(settings, host, this::sever);
@@ -109,16 +101,11 @@ public final class PeerLinks implements AutoCloseable {
     /** Closes the links whose keys are no longer in force, and replaces those that show this node's previous key. */
     public void keysChanged() {
         control(() -> {
-            boolean authorityRetired = authorityFloor != trust.facts().authorityFloor();
-            authorityFloor = trust.facts().authorityFloor();
-            for (Link link : all) {
-                if (retired(link) || (authorityRetired && !trusted(link))) {
-                    if (link.equals(data(link.peer.node()))) {
-                        host.refused(Refusal.RETIRED_KEY);
-                    }
-                    link.admitted = false;
-                    link.close();
+            for (Link link : watch.overtaken()) {
+                if (link.equals(data(link.peer.node()))) {
+                    host.refused(Refusal.RETIRED_KEY);
                 }
+                link.cut();
             }
             states.values().forEach(this::maintain);
         });
@@ -152,10 +139,7 @@ public final class PeerLinks implements AutoCloseable {
             if (ticker != null) {
                 ticker.cancel(false);
             }
-            for (Link link : all) {
-                link.admitted = false;
-                link.close();
-            }
+            watch.cutAll();
         }).awaitUninterruptibly();
         acceptor.close();
     }
@@ -197,7 +181,7 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     private void maintain(PeerState state) {
-        if (running() && trust.keyFloor(state.node) != KeyRank.NONE_VALID) {
+        if (running() && !watch.removed(state.node)) {
             dialler.maintain(state);
         }
     }
@@ -206,11 +190,11 @@ public final class PeerLinks implements AutoCloseable {
     Link open(Sockets.Secured secured, boolean dialled) {
         Link link = new Link(this, host, secured, dialled, settings.roomBytes());
         control(() -> {
-            all.add(link);
+            boolean room = watch.add(link);
             link.whenClosed(() -> control(() -> forget(link)));
             if (!running()) {
                 link.close();
-            } else if (all.stream().filter(other -> other.peer.equals(link.peer)).count() > MAX_CONNECTIONS_EACH) {
+            } else if (!room) {
                 host.refused(Refusal.TOO_MANY_CONNECTIONS);
                 link.close();
             }
@@ -220,11 +204,11 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Sends the dialler's hello. */
     void greet(PeerState state, Link link, Lane lane) {
-        if (retired(link)) {
+        if (watch.retired(link)) {
             host.refused(Refusal.RETIRED_KEY);
             link.close();
         }
-        if (retired(link) || !link.isOpen()) {
+        if (watch.retired(link) || !link.isOpen()) {
             state.dialEnded(false, System.nanoTime());
             return;
         }
@@ -237,7 +221,7 @@ public final class PeerLinks implements AutoCloseable {
     void greeted(Link link, Hello hello) {
         control(() -> {
             if (!hello.refusal().isEmpty()) {
-                host.alarm(advice(link.peer.node(), hello.refusal()));
+                host.alarm(hello.explainRefusal(link.peer.node()));
                 link.close();
             } else if (link.isOpen() && running() && !refuse(link, hello)) {
                 if (hello.lane() == Lane.PULSE) {
@@ -249,16 +233,10 @@ public final class PeerLinks implements AutoCloseable {
         });
     }
 
-    private static String advice(int refuser, String refusal) {
-        return "node " + refuser + " refuses this node: " + refusal + (refusal.equals(Refusal.RETIRED_KEY.code())
-                ? "; it has been removed, or needs new keys from `hawser keys rotate --node`"
-                : refusal.equals(Refusal.TWIN.code()) ? "; another process runs with this node's keys" : "");
-    }
-
     private boolean refuse(Link link, Hello hello) {
         int node = link.peer.node();
         Refusal refusal = null;
-        if (retired(link)) {
+        if (watch.retired(link)) {
             refusal = Refusal.RETIRED_KEY;
         } else if (node == settings.node()) {
             refusal = Refusal.WRONG_NODE;
@@ -278,7 +256,7 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     private void install(Link link, Hello hello) {
-        if (!link.isOpen() || closed || retired(link)) {
+        if (!link.isOpen() || closed || watch.retired(link)) {
             link.close();
             return;
         }
@@ -319,7 +297,7 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     private void forget(Link link) {
-        all.remove(link);
+        watch.remove(link);
         PeerState state = states.get(link.peer.node());
         if (state == null || closed) {
             return;
@@ -342,8 +320,7 @@ public final class PeerLinks implements AutoCloseable {
             Link link = state.link(lane);
             if (link != null) {
                 state.set(lane, null);
-                link.admitted = false;
-                link.close();
+                link.cut();
                 host.lost(state.node);
             }
         }
@@ -359,19 +336,5 @@ public final class PeerLinks implements AutoCloseable {
     void paused(Link link) {
         paused.add(link);
         host.wake();
-    }
-
-    private boolean retired(Link link) {
-        return link.peer.keyRank() < trust.keyFloor(link.peer.node());
-    }
-
-    /** A retired authority could have put any rank in a certificate, so the floors alone are not enough. */
-    private boolean trusted(Link link) {
-        try {
-            trust.peers().check(link.chain);
-            return true;
-        } catch (RefusedException e) {
-            return false;
-        }
     }
 }
