@@ -87,6 +87,27 @@ public final class WireReader {
         return raw(smallNumber());
     }
 
+    /** Passes over what {@link #bytes()} would return. */
+    public void skipBytes() {
+        skip(smallNumber());
+    }
+
+    public void skip(int length) {
+        need(length);
+        buffer.position(buffer.position() + length);
+    }
+
+    public int position() {
+        return buffer.position();
+    }
+
+    /** Copies what has been read or skipped since an earlier {@link #position()}. */
+    public byte[] copySince(int start) {
+        byte[] bytes = new byte[buffer.position() - start];
+        buffer.get(start, bytes);
+        return bytes;
+    }
+
     public String string() {
         byte[] bytes = bytes();
         String text = new String(bytes, StandardCharsets.UTF_8);

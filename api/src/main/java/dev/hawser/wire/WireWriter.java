@@ -57,9 +57,13 @@ public final class WireWriter {
 
     /** Bytes whose length the reader already knows. */
     public WireWriter raw(byte[] bytes) {
-        reserve(bytes.length);
-        System.arraycopy(bytes, 0, buffer, size, bytes.length);
-        size += bytes.length;
+        return raw(bytes, 0, bytes.length);
+    }
+
+    public WireWriter raw(byte[] bytes, int from, int length) {
+        reserve(length);
+        System.arraycopy(bytes, from, buffer, size, length);
+        size += length;
         return this;
     }
 

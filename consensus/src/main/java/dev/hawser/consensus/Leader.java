@@ -213,7 +213,7 @@ final class Leader implements Role {
         }
         considerHandOver();
         reportSettled();
-        return false;
+        return successor != 0;
     }
 
     private boolean isMoving() {

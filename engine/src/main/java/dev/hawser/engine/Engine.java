@@ -126,8 +126,8 @@ public final class Engine {
 
     private void tick() {
         long failure = loop.settings.failureNanos();
-        liveness.look(loop.store.health() == Store.Health.OK && flusher.syncWaitNanos() < failure, shards.led());
-        boolean restless = shards.tick();
+        boolean healthy = loop.store.health() == Store.Health.OK && flusher.syncWaitNanos() < failure;
+        boolean restless = shards.tick(liveness.look(healthy, shards.led()));
         tickAt = loop.now() + failure / (restless ? 60 : 12);
         loop.runDeferred();
         door.tick();

@@ -113,6 +113,7 @@ final class HostedShard implements Observer {
             if (answering) {
                 set.becameSure();
             }
+            set.stir(id);
             loop.later(appends::onChange);
         }
     }

@@ -87,8 +87,8 @@ public final class Liveness {
         return last != null && now - last.at < loop.settings.failureNanos();
     }
 
-    /** Renews the view, and what this node says of itself. */
-    void look(boolean healthy, BitSet led) {
+    /** Renews the view, and what this node says of itself. Returns whether a replica could see any difference. */
+    boolean look(boolean healthy, BitSet led) {
         long now = loop.now();
         if (now - viewedAt > loop.settings.failureNanos() / 2) {
             // This node was itself paused, so the silence says nothing yet about the others.
@@ -107,8 +107,13 @@ public final class Liveness {
                 hops = pulse.hearsYou() ? Math.min(hops, pulse.directoryHops() + 1) : hops;
             }
         }
+        boolean changed = own.healthy() != healthy || next.length != view.length;
+        for (int node = 0; node < next.length && !changed; node++) {
+            changed = !Pulse.sayTheSame(next[node], view[node]);
+        }
         view = next;
         own = new Pulse(boot, healthy, true, 0, hops, led);
+        return changed;
     }
 
     /** A node's recent pulse, this node's own included, or null if it is silent. */

@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells each peer several times a second, on the liveness lane: one message for all shards. It steers
@@ -15,6 +16,13 @@ import java.util.BitSet;
  */
 record Pulse(long boot, boolean healthy, boolean hearsYou, long directoryVersion, int directoryHops, BitSet led) {
     static final int UNREACHABLE_HOPS = 32;
+
+    /** Compares all that replicas act on. */
+    static boolean sayTheSame(@Nullable Pulse a, @Nullable Pulse b) {
+        return a == null || b == null
+                ? a == null && b == null
+                : a.boot == b.boot && a.healthy == b.healthy && a.hearsYou == b.hearsYou && a.led.equals(b.led);
+    }
 
     byte[] encode() {
         WireWriter out = new WireWriter(64).i64(boot).bool(healthy).bool(hearsYou).number(directoryVersion)

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas that this node holds: it makes and drops them as the directory says, and brings them their messages. */
 final class ShardSet {
+    private static final int CALM_REPLICAS_PER_TICK = 512;
+
     final Loop loop;
     final Liveness liveness;
     final ReplicaHost host;
@@ -30,10 +32,13 @@ final class ShardSet {
     private final AtomicReferenceArray<@Nullable HostedShard> byId;
     private final List<HostedShard> hosted = new ArrayList<>();
     private final BitSet led = new BitSet();
+    private final BitSet restless = new BitSet();
     private BitSet ledSnapshot = new BitSet();
     private Consumer<byte[]> reports = _ -> {};
     private Runnable directoryCommits = () -> {};
     private volatile boolean anySure;
+    private long versionSeen = -1;
+    private int nextTurn;
 
     ShardSet(Loop loop, Liveness liveness, ReplicaHost host, Repairs repairs) {
         this.loop = loop;
@@ -113,15 +118,33 @@ final class ShardSet {
         };
     }
 
-    /** Returns whether an election wants the next tick soon. */
-    boolean tick() {
+    /**
+     * Runs replicas' timers, and returns whether an election wants the next tick soon. Looking at thousands of calm
+     * replicas would hold up appends for milliseconds, so unless there is news they take turns.
+     */
+    boolean tick(boolean news) {
         host.tick();
         waits.tick();
-        boolean restless = false;
-        for (HostedShard shard : hosted) {
-            restless |= shard.tick();
+        boolean everyone = news || versionSeen != loop.directory.version();
+        versionSeen = loop.directory.version();
+        int turns = everyone ? hosted.size() : Math.min(hosted.size(), CALM_REPLICAS_PER_TICK);
+        for (int i = 0; i < turns; i++) {
+            nextTurn = (nextTurn + 1) % hosted.size();
+            stir(hosted.get(nextTurn).id);
         }
-        return restless;
+        for (int bit = restless.nextSetBit(0); bit >= 0; bit = restless.nextSetBit(bit + 1)) {
+            HostedShard shard = byId.get(bit);
+            restless.clear(bit);
+            if (shard != null && shard.tick()) {
+                restless.set(bit);
+            }
+        }
+        return !restless.isEmpty();
+    }
+
+    /** Has a replica's timers run at the next tick. */
+    void stir(int id) {
+        restless.set(id + 1);
     }
 
     /** From any thread. */

@@ -67,7 +67,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             command.addAll(List.of("-Xms8m", "-Xss256k", "-XX:TrimNativeHeapInterval=2000",
                     "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         } else {
-            command.add("-Xms" + Math.min(heapMib(), 1024) / 2 + "m");
+            command.addAll(List.of("-Xms" + Math.min(heapMib(), 1024) / 2 + "m", "-XX:+UseTransparentHugePages"));
         }
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {

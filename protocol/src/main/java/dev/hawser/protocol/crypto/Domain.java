@@ -1,6 +1,7 @@
 package dev.hawser.protocol.crypto;
 
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 
 /** What a hash is of. Each digest starts with its domain's tag, so one kind of statement never passes for another. */
 public enum Domain {
@@ -12,14 +13,15 @@ public enum Domain {
                                             "hw1.stream"), EVENT_KEY(
                                                     "hw1.id"), KEY_IN_USE("hw1.in-use"), ATTESTATION("hw1.attestation");
 
-    private final String tag;
+    @SuppressWarnings("ImmutableEnumChecker") // never written, and never handed out
+    private final byte[] tag;
 
     Domain(String tag) {
-        this.tag = tag;
+        this.tag = tag.getBytes(StandardCharsets.US_ASCII);
     }
 
     /** Starts a digest. A thread builds one at a time: compute the hashes that go into it first. */
     public WireWriter begin() {
-        return Sha256.scratch().string(tag);
+        return Sha256.scratch().bytes(tag);
     }
 }

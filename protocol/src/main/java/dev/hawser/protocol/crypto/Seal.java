@@ -11,7 +11,7 @@ import java.util.List;
  * @param turns bit {@code i} is set if {@code path[i]} is the left sibling
  */
 public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> path) {
-    private static final int MAX_DEPTH = 24;
+    static final int MAX_DEPTH = 24;
 
     public int node() {
         return signer.node();
@@ -19,9 +19,19 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
 
     /** The root that this seal's path gives for a statement. */
     public Hash root(Hash statement) {
+        return root(statement, (_, left, right) -> branch(left, right));
+    }
+
+    /** Gives the parent of two nodes at a level of the tree. */
+    interface Branches {
+        Hash of(int level, Hash left, Hash right);
+    }
+
+    Hash root(Hash statement, Branches branches) {
         Hash hash = statement;
         for (int level = 0; level < path.size(); level++) {
-            hash = (turns >>> level & 1) == 1 ? branch(path.get(level), hash) : branch(hash, path.get(level));
+            Hash sibling = path.get(level);
+            hash = (turns >>> level & 1) == 1 ? branches.of(level, sibling, hash) : branches.of(level, hash, sibling);
         }
         return hash;
     }

@@ -14,6 +14,24 @@ public final class SealChecker {
 
     private record Checked(Hash root, Enrolment signer, byte[] signature) {}
 
+    /** A flush's statements arrive in order, so each shares most of its path with the one before. */
+    private static final class RecentBranches implements Seal.Branches {
+        private record Branch(Hash left, Hash right, Hash parent) {}
+
+        private final @Nullable Branch[] byLevel = new Branch[Seal.MAX_DEPTH];
+
+        @Override
+        public Hash of(int level, Hash left, Hash right) {
+            Branch known = byLevel[level];
+            if (known == null || !known.left.equals(left) || !known.right.equals(right)) {
+                known = new Branch(left, right, Seal.branch(left, right));
+                byLevel[level] = known;
+            }
+            return known.parent;
+        }
+    }
+
+    private final ThreadLocal<RecentBranches> recent = ThreadLocal.withInitial(RecentBranches::new);
     private final Hash cluster;
     private final IntFunction<@Nullable VerifyingKey> authorities;
     private final Map<Enrolment, VerifyingKey.Verifier> enrolled = new ConcurrentHashMap<>();
@@ -27,7 +45,7 @@ public final class SealChecker {
 
     /** Whether an enrolled key sealed the statement. Whether that key may still speak is for the caller to decide. */
     public boolean verifies(Seal seal, Hash statement) {
-        Hash root = seal.root(statement);
+        Hash root = seal.root(statement, recent.get());
         int slot = (int) root.a() & (REMEMBERED_SIGNATURES - 1);
         Checked known = checked.get(slot);
         if (known != null && known.root.equals(root) && known.signer.equals(seal.signer())

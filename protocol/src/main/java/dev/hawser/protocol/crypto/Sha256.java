@@ -23,7 +23,8 @@ public final class Sha256 {
         }
     }
 
-    static WireWriter scratch() {
+    /** This thread's buffer, emptied. It is valid until the next digest begins. */
+    public static WireWriter scratch() {
         return LOCAL.get().scratch.reset();
     }
 
@@ -31,12 +32,16 @@ public final class Sha256 {
         return of(statement, NOTHING);
     }
 
-    /** Hashes the statement followed by {@code tail}, which is not copied. */
     public static Hash of(WireWriter statement, byte[] tail) {
+        return of(statement, tail, 0, tail.length);
+    }
+
+    /** Hashes the statement followed by part of {@code tail}, which is not copied. */
+    public static Hash of(WireWriter statement, byte[] tail, int from, int length) {
         Sha256 local = LOCAL.get();
         ByteBuffer output = local.output;
         local.digest.update(statement.array(), 0, statement.size());
-        local.digest.update(tail);
+        local.digest.update(tail, from, length);
         try {
             local.digest.digest(local.result, 0, Hash.BYTES);
         } catch (GeneralSecurityException e) {

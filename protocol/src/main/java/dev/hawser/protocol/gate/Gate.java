@@ -19,6 +19,8 @@ import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,22 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe, so that this work stays on the network threads.
  */
 public final class Gate {
+    /** Shards that this node and one peer were both found to host, at one version of the directory. */
+    private record Shared(long version, boolean[] shards) {
+        boolean contains(int shard) {
+            return shard + 1 < shards.length && shards[shard + 1];
+        }
+
+        void add(int shard) {
+            if (shard + 1 < shards.length) {
+                shards[shard + 1] = true;
+            }
+        }
+    }
+
+    private static final int REMEMBERED_SHARDS = 4097;
+
+    private final Map<Integer, Shared> sharedByPeer = new ConcurrentHashMap<>();
     private final int self;
     private final Membership membership;
     private final Proofs proofs;
@@ -53,9 +71,10 @@ public final class Gate {
         if (!frame.cluster().equals(membership.cluster())) {
             return refuse(from, Rejection.WRONG_CLUSTER);
         }
+        Shared shared = sharedWith(from.node());
         List<Verified> passed = new ArrayList<>(frame.messages().size());
         for (Message message : frame.messages()) {
-            Rejection rejection = check(from.node(), message);
+            Rejection rejection = check(from.node(), message, shared);
             if (rejection == null) {
                 passed.add(new Verified(from, message));
             } else {
@@ -65,22 +84,33 @@ public final class Gate {
         return passed;
     }
 
+    private Shared sharedWith(int node) {
+        long version = membership.version();
+        Shared shared = sharedByPeer.get(node);
+        if (shared == null || shared.version != version) {
+            shared = new Shared(version, new boolean[REMEMBERED_SHARDS]);
+            sharedByPeer.put(node, shared);
+        }
+        return shared;
+    }
+
     private List<Verified> refuse(Peer from, Rejection rejection) {
         rejections.count(from.node(), rejection);
         return List.of();
     }
 
-    private @Nullable Rejection check(int from, Message message) {
+    private @Nullable Rejection check(int from, Message message, Shared shared) {
         if (from == self) {
             return Rejection.NOT_MEMBER;
         }
-        if (message instanceof Message.ForShard bound) {
+        if (message instanceof Message.ForShard bound && !shared.contains(bound.shard())) {
             if (!membership.hosts(bound.shard(), self)) {
                 return Rejection.MISROUTED;
             }
             if (!membership.hosts(bound.shard(), from)) {
                 return Rejection.NOT_MEMBER;
             }
+            shared.add(bound.shard());
         }
         return switch (message) {
             case Message.Ack ack -> ack.synced().term() > ack.term() ? Rejection.FALSE_ACK : null;

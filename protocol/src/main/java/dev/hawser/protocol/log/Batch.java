@@ -11,7 +11,7 @@ import dev.hawser.wire.WireWriter;
 /** One append: events of one stream, with consecutive versions from {@code firstVersion}. */
 public record Batch(long firstVersion, long timeMillis, Draft draft) implements Body {
     public long lastVersion() {
-        return firstVersion + draft.events().size() - 1;
+        return firstVersion + draft.eventKeys().size() - 1;
     }
 
     /** The event with the given version, as a client sees it. */
@@ -38,7 +38,7 @@ public record Batch(long firstVersion, long timeMillis, Draft draft) implements 
 
     @Override
     public void write(WireWriter out) {
-        draft.writeNames(out.bool(false).number(firstVersion).number(timeMillis)).list(draft.events(), Event::write);
+        draft.write(out.bool(false).number(firstVersion).number(timeMillis));
     }
 
     static Batch read(WireReader in) {

@@ -7,37 +7,85 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One append before it has a place: everything that can be hashed away from the event loop. */
+/**
+ * One append before it has a place: everything that can be hashed away from the event loop. It keeps its encoding,
+ * since a replica only hashes, stores and forwards it; the events are decoded when somebody reads them.
+ */
 public final class Draft {
+    private static final int ID_BYTES = 16;
+    /** What an entry adds to its draft, roughly. */
+    private static final int ENTRY_BYTES = 96;
+
+    private final byte[] encoded;
+    private final int namesEnd;
     private final Id128 tenantId;
     private final String tenant;
     private final String stream;
     private final Id128 salt;
-    private final List<Event> events;
     private final List<Hash> eventDigests;
     private final Id128 streamKey;
     private final List<Id128> eventKeys;
-    private final int weight;
+    private volatile @Nullable List<Event> events;
 
     public Draft(Id128 tenantId, String tenant, String stream, Id128 salt, List<Event> events) {
-        this.tenantId = tenantId;
-        this.tenant = tenant;
-        this.stream = stream;
-        this.salt = salt;
-        this.events = events;
+        this(encode(tenantId, tenant, stream, salt, events));
+    }
+
+    private Draft(byte[] encoded) {
+        this.encoded = encoded;
+        WireReader in = new WireReader(encoded);
+        tenantId = Id128.read(in);
+        tenant = in.string();
+        stream = in.string();
+        salt = Id128.read(in);
+        namesEnd = in.position();
         streamKey = streamKey(tenantId, stream);
-        eventDigests = new ArrayList<>(events.size());
-        eventKeys = new ArrayList<>(events.size());
-        int bytes = 128 + tenant.length() + stream.length();
-        for (Event event : events) {
-            eventDigests.add(eventDigest(salt, event));
-            eventKeys.add(eventKey(streamKey, event.id()));
-            bytes += 8 + event.id().length() + event.type().length() + event.data().length;
+        Hash[] digests = new Hash[in.smallNumber()];
+        Id128[] keys = new Id128[digests.length];
+        for (int i = 0; i < digests.length; i++) {
+            int start = in.position();
+            keys[i] = eventKey(streamKey, in.string());
+            in.string();
+            in.bool();
+            in.skipBytes();
+            digests[i] = eventDigest(salt, encoded, start, in.position() - start);
         }
-        weight = bytes;
+        eventDigests = List.of(digests);
+        eventKeys = List.of(keys);
+    }
+
+    private static byte[] encode(Id128 tenantId, String tenant, String stream, Id128 salt, List<Event> events) {
+        // The hashing scratch is free until this returns, and saves growing a buffer for each append.
+        WireWriter out = Sha256.scratch();
+        return salt.write(tenantId.write(out).string(tenant).string(stream)).list(events, Event::write).toBytes();
+    }
+
+    static Draft read(WireReader in) {
+        int start = in.position();
+        in.skip(ID_BYTES);
+        in.skipBytes();
+        in.skipBytes();
+        in.skip(ID_BYTES);
+        int count = in.smallNumber();
+        WireReader.require(count >= 1 && count <= Limits.APPEND_EVENTS, "bad number of events");
+        for (int i = 0; i < count; i++) {
+            in.skipBytes();
+            in.skipBytes();
+            in.bool();
+            in.skipBytes();
+        }
+        return new Draft(in.copySince(start));
+    }
+
+    void write(WireWriter out) {
+        out.raw(encoded);
+    }
+
+    WireWriter writeNames(WireWriter out) {
+        return out.raw(encoded, 0, namesEnd);
     }
 
     /** A stream's key in the index. It depends on the tenant's secret id, so nobody can aim for a collision. */
@@ -50,8 +98,13 @@ public final class Draft {
     }
 
     public static Hash eventDigest(Id128 salt, Event event) {
-        return Sha256.of(salt.write(Domain.EVENT.begin()).string(event.id()).string(event.type()).bool(event.json())
-                .number(event.data().length), event.data());
+        WireWriter out = new WireWriter();
+        event.write(out);
+        return eventDigest(salt, out.array(), 0, out.size());
+    }
+
+    private static Hash eventDigest(Id128 salt, byte[] bytes, int from, int length) {
+        return Sha256.of(salt.write(Domain.EVENT.begin()), bytes, from, length);
     }
 
     public Id128 tenantId() {
@@ -71,7 +124,14 @@ public final class Draft {
     }
 
     public List<Event> events() {
-        return events;
+        List<Event> decoded = events;
+        if (decoded == null) {
+            WireReader in = new WireReader(encoded);
+            in.skip(namesEnd);
+            decoded = in.list(eventKeys.size(), Event::read);
+            events = decoded;
+        }
+        return decoded;
     }
 
     public List<Hash> eventDigests() {
@@ -88,17 +148,6 @@ public final class Draft {
     }
 
     public int weight() {
-        return weight;
-    }
-
-    WireWriter writeNames(WireWriter out) {
-        return salt.write(tenantId.write(out).string(tenant).string(stream));
-    }
-
-    static Draft read(WireReader in) {
-        Draft draft = new Draft(Id128.read(in), in.string(), in.string(), Id128.read(in),
-                in.list(Limits.APPEND_EVENTS, Event::read));
-        WireReader.require(!draft.events.isEmpty(), "no events");
-        return draft;
+        return ENTRY_BYTES + encoded.length;
     }
 }
