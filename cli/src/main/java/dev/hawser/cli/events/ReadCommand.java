@@ -7,23 +7,29 @@ import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.ReadOptions;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Positions;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Read a stream. Without a token, the read sees every append acknowledged before it.")
+@Command(description = "Read a stream, or a tenant's whole feed. Without a token, the read sees every append acknowledged before it.")
 public final class ReadCommand extends HawserCommand {
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
 
-    @Parameters(index = "1", paramLabel = "STREAM", description = "The stream's name.")
-    String stream = "";
+    @Parameters(index = "1", arity = "0..1", paramLabel = "STREAM", description = "The stream's name (default: all).")
+    @Nullable
+    String stream;
 
     @Option(names = "--token", paramLabel = "T", description = "A commit token: see that append, or something later.")
     @Nullable
@@ -31,6 +37,17 @@ public final class ReadCommand extends HawserCommand {
 
     @Option(names = "--from", paramLabel = "V", description = "The first version to print.")
     long from;
+
+    @Option(names = "--follow", description = "Keep printing events as they are committed; with --json, one a line.")
+    boolean follow;
+
+    @Option(names = "--cursor", paramLabel = "C", description = "Resume after a cursor that --json printed.")
+    @Nullable
+    String cursor;
+
+    @Option(names = "--position", paramLabel = "NAME", description = "Resume from this named position, and move it on.")
+    @Nullable
+    String position;
 
     @Option(names = "--backward", description = "Newest first.")
     boolean backward;
@@ -55,13 +72,50 @@ public final class ReadCommand extends HawserCommand {
         if (raw && json()) {
             throw CliException.usage("choose one of --raw and --json");
         }
+        boolean resumes = cursor != null || position != null;
+        boolean asFeed = stream == null || follow || resumes;
+        if (asFeed && backward) {
+            throw CliException.usage("--backward takes a stream, and none of --follow, --cursor and --position");
+        }
+        if (from > 0 && stream == null) {
+            throw CliException
+                    .usage("--from is a version of one stream; resume a tenant's feed with --cursor or --position");
+        }
+        if ((from > 0 && resumes) || (cursor != null && position != null)) {
+            throw CliException.usage("choose one of --from, --cursor and --position");
+        }
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
-            readStream(client.atNode(node));
+            if (asFeed) {
+                readFeed(client.atNode(node));
+            } else {
+                readStream(client.atNode(node), Objects.requireNonNull(stream));
+            }
+        }
+    }
+
+    private void readFeed(HawserClient client) {
+        Feeds feeds = Feeds.of(client);
+        Positions positions = feeds.positions(tenant);
+        String name = position;
+        String start = name == null ? cursor : positions.load(name).cursor();
+        // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
+        List<StoredEvent> nearest = client.read(tenant, stream == null ? Positions.RESERVED_PREFIX : stream,
+                ReadOptions.backward().withFrom(Math.max(1, from)).withLimit(1).withToken(token)).events();
+        if (start == null && stream != null && !nearest.isEmpty()) {
+            start = feeds.cursorAtAppend(nearest.getFirst());
+        }
+        FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(tenant, stream),
+                raw ? FeedPrinter.Format.RAW : json() ? FeedPrinter.Format.JSON : FeedPrinter.Format.PLAIN, limit,
+                name == null ? _ -> {} : reached -> positions.save(name, reached));
+        if (follow) {
+            printer.follow(start, from);
+        } else {
+            printer.printExisting(start);
         }
     }
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
-    private void readStream(HawserClient client) {
+    private void readStream(HawserClient client, String stream) {
         ReadOptions options = (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from)
                 .withToken(token);
         Reply.Page page = client.read(tenant, stream, options.withLimit(pageSize(limit)));

@@ -80,10 +80,10 @@ public final class Feeds {
         }, executor);
     }
 
-    /** A cursor for the feed of this event's stream, just after the append that wrote it. */
-    public String cursorAfterAppend(StoredEvent event) {
+    /** A cursor for the feed of this event's stream, just before the append that wrote it. */
+    public String cursorAtAppend(StoredEvent event) {
         Cursor cursor = Cursor.parse(null, cluster, FeedScope.ofStream(event.tenant(), event.stream()), 1);
-        cursor.moveTo(new Cursor.Place(0, event.index(), 0));
+        cursor.moveTo(new Cursor.Place(0, event.index() - 1, 0));
         return cursor.text();
     }
 

@@ -150,7 +150,7 @@ class FeedsTest {
     @Test
     void scopesChooseTheirEventsAndLeaveOutPositions() {
         FakeShards shards = new FakeShards(1);
-        List<StoredEvent> first = shards.append("acme", "a", 2);
+        shards.append("acme", "a", 2);
         shards.append("acme", "b", 1);
         shards.append("acme", Positions.RESERVED_PREFIX + "position/p", 1);
         shards.append("other", "a", 1);
@@ -158,7 +158,7 @@ class FeedsTest {
         Feeds feeds = shards.feeds("c");
         FeedScope stream = FeedScope.ofStream("acme", "a");
         assertEquals(3, feeds.page(stream, null, 10).events().size());
-        assertEquals(second, feeds.page(stream, feeds.cursorAfterAppend(first.get(1)), 10).events());
+        assertEquals(second, feeds.page(stream, feeds.cursorAtAppend(second.get(0)), 10).events());
         assertEquals(4, feeds.page(ACME, null, 10).events().size());
         FeedBatch all = feeds.page(FeedScope.ofAllTenants(), null, 10);
         assertEquals(5, all.events().size());

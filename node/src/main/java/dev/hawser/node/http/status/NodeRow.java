@@ -5,6 +5,7 @@ import dev.hawser.directory.NodeEntry;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.NodeStatus;
 import dev.hawser.node.admin.ReplicaStatus;
+import dev.hawser.node.admin.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the page says of one node.
  *
- * @param lag committed entries that its replicas lack, in all
+ * @param lag committed entries that its replicas lack, in all; copies being made for a move do not count
  */
 record NodeRow(int id, String zone, String state, @Nullable NodeStatus report, int replicas, int leads, long lag) {
     static final List<String> HEADS = List.of("Node", "Zone", "State", "Replicas", "Leads", "Entries behind",
@@ -28,8 +29,9 @@ record NodeRow(int id, String zone, String state, @Nullable NodeStatus report, i
             for (ReplicaStatus replica : report == null ? List.<ReplicaStatus>of() : report.replicas()) {
                 if (status.topology().hasShard(replica.shard())) {
                     replicas++;
-                    leads += status.shard(replica.shard()).leader() == node.id() ? 1 : 0;
-                    lag += Math.max(0, status.shard(replica.shard()).commit() - replica.commit());
+                    ShardStatus shard = status.shard(replica.shard());
+                    leads += shard.leader() == node.id() ? 1 : 0;
+                    lag += shard.members().contains(node.id()) ? Math.max(0, shard.commit() - replica.commit()) : 0;
                 }
             }
             rows.add(new NodeRow(node.id(), node.spec().zone(), status.state(node.id()), report, replicas, leads, lag));

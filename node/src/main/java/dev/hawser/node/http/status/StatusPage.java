@@ -102,8 +102,10 @@ public final class StatusPage {
                 .element("span", "catching up or draining", "class", "node changing").text(" ")
                 .element("span", "no answer", "class", "node down").text(" · ")
                 .element("a", "All nodes in detail", "href", "status?view=nodes").close("p");
-        List<NodeRow> shown = nodes.size() <= MOST_NODES ? nodes : nodes.stream().filter(node -> !node.up()).toList();
-        html.table(NodeRow.HEADS, shown.stream().map(NodeRow::cells).toList(), MOST_NODES).close("section");
+        if (nodes.size() <= MOST_NODES) {
+            html.table(NodeRow.HEADS, nodes.stream().map(NodeRow::cells).toList(), MOST_NODES);
+        }
+        html.close("section");
     }
 
     private void zone(String name, List<NodeRow> members) {

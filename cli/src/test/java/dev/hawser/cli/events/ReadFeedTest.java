@@ -1,0 +1,110 @@
+package dev.hawser.cli.events;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.cli.Json;
+import dev.hawser.cli.Main;
+import dev.hawser.cli.cluster.ClusterSpec;
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.cli.cluster.ScratchCluster;
+import dev.hawser.client.Events;
+import dev.hawser.client.HawserClient;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code read} as a feed, against node processes. */
+@Timeout(180)
+class ReadFeedTest {
+    private static ScratchCluster scratch;
+    private static HawserClient client;
+
+    @BeforeAll
+    static void start() throws Exception {
+        scratch = new ScratchCluster("feed", ClusterSpec.of(3, 8, Ports.freeBase(3)));
+        scratch.cluster().up(_ -> {});
+        client = scratch.cluster().connect().withTimeout(Duration.ofSeconds(60));
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        scratch.close();
+    }
+
+    @Test
+    void aFeedResumesFromACursorAPositionOrAVersion() throws IOException {
+        hawser(0, "tenant", "create", "acme");
+        client.append("acme", "a", List.of(event(1), event(2), event(3)));
+        String token = client.append("acme", "b", List.of(event(4))).token();
+        assertEquals("1234", hawser(0, "read", "acme", "--raw", "--token", token));
+
+        JsonNode page = Json.MAPPER.readTree(hawser(0, "read", "acme", "--json", "--limit", "2"));
+        assertEquals("34", hawser(0, "read", "acme", "--raw", "--cursor", page.get("cursor").asText()));
+        assertEquals("1", hawser(0, "read", "acme", "--raw", "--position", "p", "--limit", "1"));
+        assertEquals("23", hawser(0, "read", "acme", "--raw", "--position", "p", "--follow", "--limit", "2"));
+        assertEquals("4", hawser(0, "read", "acme", "--raw", "--position", "p"));
+        assertEquals("", hawser(0, "read", "acme", "--raw", "--position", "p"));
+        assertEquals("23", hawser(0, "read", "acme", "a", "--raw", "--follow", "--from", "2", "--limit", "2"));
+
+        assertTrue(hawser(1, "read", "acme", "a", "--position", "p").contains("another feed"));
+        assertTrue(hawser(2, "read", "acme", "--from", "2").contains("--cursor"));
+    }
+
+    @Test
+    void followingHasNoGapOrRepeatWhileEachNodeIsKilled() throws Exception {
+        hawser(0, "tenant", "create", "wide", "--shards", "8");
+        CompletableFuture<String> followed = CompletableFuture.supplyAsync(
+                () -> hawser(0, "read", "wide", "--follow", "--json", "--limit", "600"),
+                task -> new Thread(task).start());
+        for (int node = 1; node <= 3; node++) {
+            List<CompletableFuture<Reply.Appended>> appends = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                appends.add(client.appendAsync("wide", "s" + i % 20, List.of(event(i))));
+                if (i == 100) {
+                    scratch.cluster().kill(node);
+                }
+            }
+            appends.forEach(CompletableFuture::join);
+            scratch.cluster().up(_ -> {});
+        }
+        Map<String, Integer> versions = new HashMap<>();
+        for (String line : followed.join().lines().toList()) {
+            JsonNode event = Json.MAPPER.readTree(line);
+            assertEquals(versions.merge(event.get("stream").asText(), 1, Integer::sum), event.get("version").asInt());
+        }
+        assertEquals(Collections.nCopies(20, 30), List.copyOf(versions.values()));
+    }
+
+    private static Event event(int data) {
+        return Events.json("", String.valueOf(data));
+    }
+
+    /** Returns standard output if the command succeeds, and standard error if not. */
+    private static String hawser(int exitCode, String... args) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        int code = Main.run(InputStream.nullInputStream(), out, err,
+                Stream.concat(Stream.of(args), Stream.of("--profile", scratch.cluster().adminProfile().toString()))
+                        .toArray(String[]::new));
+        assertEquals(exitCode, code, err.toString(StandardCharsets.UTF_8));
+        return (code == 0 ? out : err).toString(StandardCharsets.UTF_8);
+    }
+}
