@@ -2,6 +2,7 @@ package dev.hawser.storage;
 
 import dev.hawser.api.Event;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Id128;
@@ -76,8 +77,9 @@ final class StoreBench implements Runnable {
 
     private StoreBench(Path folder) throws IOException {
         random.nextBytes(payload);
+        Hash cluster = Runs.CLUSTER; // Loads the signature library before the clock starts.
         long start = System.nanoTime();
-        store = LogStore.open(FileDisk.open(folder), Runs.CLUSTER, 1, StoreSettings.forMemory(MEMORY_BYTES),
+        store = LogStore.open(FileDisk.open(folder), cluster, 1, StoreSettings.forMemory(MEMORY_BYTES),
                 new StoreHost(executor("writer"), executor("background"), () -> LockSupport.unpark(loop)));
         Map<Integer, SavedReplica> recovered = store.takeRecovered();
         Arrays.setAll(last,
@@ -114,10 +116,10 @@ final class StoreBench implements Runnable {
                 all.get("sync").spread());
         System.out.printf("append %s, commit %s (a flush's: %s), head + new id %s, read %s%n", all.get("append").mean(),
                 all.get("commit").mean(), all.get("commit").spread(), all.get("lookup").mean(), all.get("read").mean());
+        double processMicros = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e3;
         System.gc();
-        System.out.printf("CPU a run: writer %.2f us, background %.2f us; live heap %d MiB%n",
-                cpuMicros("writer") / sent,
-                cpuMicros("background") / sent,
+        System.out.printf("CPU a run: writer %.2f us, background %.2f us, process %.1f us; live heap %d MiB%n",
+                cpuMicros("writer") / sent, cpuMicros("background") / sent, processMicros / sent,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
         benches.forEach(bench -> System.out.print(bench.store.trouble()));
     }
