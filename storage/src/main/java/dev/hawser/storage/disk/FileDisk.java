@@ -1,12 +1,8 @@
 package dev.hawser.storage.disk;
 
-import dev.hawser.protocol.Invariant;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -160,9 +156,6 @@ public final class FileDisk implements Disk {
         Set<OpenOption> all = new HashSet<>(List.of(options));
         if (access == Access.DIRECT && hasDirectIo) {
             all.add(DirectIo.OPTION);
-            if (System.getProperty("hawser.writePath", "").contains("dsync") && !name.endsWith(WholeFiles.UNFINISHED)) {
-                all.add(StandardOpenOption.DSYNC);
-            }
         }
         return FileChannel.open(folder.resolve(name), all);
     }
@@ -222,26 +215,6 @@ public final class FileDisk implements Disk {
     @Override
     public long freeBytes() throws IOException {
         return volume.getUsableSpace();
-    }
-
-    @SuppressWarnings("restricted")
-    public void fallocate(String name, long bytes) throws IOException {
-        Linker linker = Linker.nativeLinker();
-        ValueLayout i32 = ValueLayout.JAVA_INT;
-        try (Arena arena = Arena.ofConfined()) {
-            int file = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("open"),
-                    FunctionDescriptor.of(i32, ValueLayout.ADDRESS, i32))
-                    .invokeExact(arena.allocateFrom(folder.resolve(name).toString()), 1);
-            int result = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("fallocate"),
-                    FunctionDescriptor.of(i32, i32, i32, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG))
-                    .invokeExact(file, 0, 0L, bytes);
-            result |= (int) linker
-                    .downcallHandle(linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.of(i32, i32))
-                    .invokeExact(file);
-            Invariant.check(result == 0, "fallocate works");
-        } catch (Throwable e) {
-            throw new IOException(e);
-        }
     }
 
     @Override

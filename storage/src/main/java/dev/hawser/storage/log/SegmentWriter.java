@@ -3,11 +3,9 @@ package dev.hawser.storage.log;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
-import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Puts groups into segment files. Each start of a node begins a new segment, so its unwritten part is all zeros. */
 final class SegmentWriter {
     private static final int ZERO_BLOCKS = 8;
-    /** Rivals: buffered, sparse, fallocate, prewritten, zero-ahead; any may have "+dsync". */
-    private static final String PATH = System.getProperty("hawser.writePath", "zero-ahead");
 
     private final LogFiles files;
     private final Disk disk;
@@ -60,8 +56,7 @@ final class SegmentWriter {
         long end = offset + length;
         // A sync of new blocks also syncs the file system's journal. A small write therefore takes zeros along, and
         // the next small ones land on blocks that exist. For a large write the zeros would cost more than they save.
-        if (PATH.contains("zero-ahead") && end > open.filledTo && length <= zeroAheadBytes / 8
-                && !state.isShortOfSpace()) {
+        if (end > open.filledTo && length <= zeroAheadBytes / 8 && !state.isShortOfSpace()) {
             for (long to = Math.min(end + zeroAheadBytes, open.segment.fileBytes()); end < to;) {
                 int piece = (int) Math.min(to - end, zeros.capacity());
                 bytes.add(zeros.slice(0, piece));
@@ -73,9 +68,7 @@ final class SegmentWriter {
     }
 
     void sync() throws IOException {
-        if (!PATH.contains("dsync")) {
-            Objects.requireNonNull(open).output.sync();
-        }
+        Objects.requireNonNull(open).output.sync();
     }
 
     /** Names a new segment in the anchor before anything in it is acknowledged, so that its loss would be seen. */
@@ -98,15 +91,6 @@ final class SegmentWriter {
         try (Disk.Output out = disk.open(unfinished, Disk.Access.DIRECT)) {
             new Label(files.identity, fileBytes, 0, 0).writeTo(labelBlock.clear());
             out.write(0, labelBlock);
-            if (PATH.contains("fallocate") && disk instanceof FileDisk real) {
-                real.fallocate(unfinished, fileBytes);
-            } else if (PATH.contains("prewritten")) {
-                ByteBuffer[] many = new ByteBuffer[64];
-                for (long at = disk.blockBytes(); at < fileBytes; at += (long) many.length * zeros.capacity()) {
-                    Arrays.setAll(many, _ -> zeros.duplicate());
-                    out.write(at, many);
-                }
-            }
             out.resize(fileBytes);
             out.sync();
         }
@@ -116,8 +100,7 @@ final class SegmentWriter {
             trim(previous, files.offset(previous, first.start()));
         }
         files.put(segment);
-        return new Open(segment,
-                disk.open(segment.name(), PATH.contains("buffered") ? Disk.Access.CACHED : Disk.Access.DIRECT));
+        return new Open(segment, disk.open(segment.name(), Disk.Access.DIRECT));
     }
 
     private void trim(Segment segment, long usedBytes) throws IOException {
