@@ -17,7 +17,6 @@ public final class Index {
     /** Everything to search, newest first. Only the first memtable changes. */
     private record View(List<Memtable> memtables, List<Table> tables) {}
 
-    private final @Nullable RocksIndex rocks = RocksIndex.ifChosen();
     private final int memtableRows;
     private volatile View view;
     private volatile @Nullable Memtable spare;
@@ -29,14 +28,10 @@ public final class Index {
     }
 
     public boolean hasRoomFor(RunSummary run) {
-        return rocks != null || view.memtables.getFirst().fits(run);
+        return view.memtables.getFirst().fits(run);
     }
 
     public void add(int incarnation, RunSummary run) {
-        if (rocks != null) {
-            rocks.add(incarnation, run);
-            return;
-        }
         view.memtables.getFirst().add(incarnation, run);
     }
 
@@ -101,9 +96,6 @@ public final class Index {
 
     private long @Nullable [] find(Section section, long first, long second, long version) {
         long[] row = new long[section.words];
-        if (rocks != null) {
-            return rocks.find(section, first, second, version, row) ? row : null;
-        }
         while (true) {
             View searched = view;
             try {
