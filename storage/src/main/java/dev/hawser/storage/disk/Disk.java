@@ -50,7 +50,7 @@ public interface Disk extends Closeable {
     /** The unit of direct access, and the most that a torn write can disturb. */
     int blockBytes();
 
-    /** A zeroed buffer that is fit for direct access. */
+    /** A zeroed buffer of whole blocks, fit for direct access. */
     ByteBuffer allocate(int bytes);
 
     /** The files' names, sorted. */
