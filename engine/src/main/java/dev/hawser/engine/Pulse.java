@@ -19,7 +19,7 @@ record Pulse(long boot, boolean healthy, boolean hearsYou, long directoryVersion
 
     /** Compares all that replicas act on. */
     static boolean sayTheSame(@Nullable Pulse a, @Nullable Pulse b) {
-        return a == null || b == null
+        return (a == null || b == null)
                 ? a == null && b == null
                 : a.boot == b.boot && a.healthy == b.healthy && a.hearsYou == b.hearsYou && a.led.equals(b.led);
     }
