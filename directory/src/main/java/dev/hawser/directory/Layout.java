@@ -3,9 +3,12 @@ package dev.hawser.directory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** A placement being planned: each shard's members, with the load and the peers that they add up to for each node. */
 final class Layout {
@@ -13,7 +16,8 @@ final class Layout {
     private static final double LINK_COST = 0.03;
 
     final Topology topology;
-    final List<Integer> active;
+    /** The nodes that may be given more: active, and not known to be down. */
+    final Set<Integer> active;
     final ZoneRule zones;
     /** How many members a shard should have. */
     final int size;
@@ -26,11 +30,12 @@ final class Layout {
     /** For each node, how many shards it shares with each peer. */
     private final List<Map<Integer, Integer>> links = new ArrayList<>();
 
-    Layout(Topology topology, IntToDoubleFunction weight) {
+    Layout(Topology topology, IntToDoubleFunction weight, Set<Integer> down) {
         this.topology = topology;
-        active = topology.active().stream().map(NodeSpec::id).toList();
+        active = topology.active().stream().map(NodeSpec::id).filter(node -> !down.contains(node))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         zones = new ZoneRule(topology.active(), topology.replicas());
-        size = Math.min(topology.replicas(), active.size());
+        size = Math.min(topology.replicas(), topology.active().size());
         peerLimit = Math.max(16, (topology.replicas() - 1) * (topology.setsPerNode() + 1));
         weights = topology.shards().mapToDouble(weight).toArray();
         load = new double[topology.nodes().size() + 1];

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plans an operator's moves. A plan keeps to the zone rule and the limit on peers, and is ordered as it stands. */
+/** Plans an operator's moves. A plan keeps to the zone rule and the limit on peers, and gives nothing to the nodes that are {@code down}. */
 public final class Planner {
     /** Differences in load below this share of the mean are not worth copying a shard for. */
     private static final double TOLERANCE = 0.1;
@@ -30,8 +30,8 @@ public final class Planner {
      *
      * @param load each shard's measured load, in any unit, above zero
      */
-    public static List<Change.Place> rebalance(Topology topology, IntToDoubleFunction load) {
-        Planner planner = new Planner(new Layout(topology, load));
+    public static List<Change.Place> rebalance(Topology topology, Set<Integer> down, IntToDoubleFunction load) {
+        Planner planner = new Planner(new Layout(topology, load, down));
         topology.shards().forEach(planner::mend);
         planner.evenReplicas();
         planner.evenLeaders();
@@ -39,8 +39,8 @@ public final class Planner {
     }
 
     /** Evens out leaders only, which copies no data. */
-    public static List<Change.Place> rebalanceLeaders(Topology topology, IntToDoubleFunction load) {
-        Planner planner = new Planner(new Layout(topology, load));
+    public static List<Change.Place> rebalanceLeaders(Topology topology, Set<Integer> down, IntToDoubleFunction load) {
+        Planner planner = new Planner(new Layout(topology, load, down));
         planner.evenLeaders();
         return planner.layout.changes();
     }
@@ -51,8 +51,8 @@ public final class Planner {
      *
      * @param first the shard to start from
      */
-    public static List<Change.Place> move(Topology topology, int count, int first) {
-        Planner planner = new Planner(new Layout(topology, _ -> 1));
+    public static List<Change.Place> move(Topology topology, Set<Integer> down, int count, int first) {
+        Planner planner = new Planner(new Layout(topology, _ -> 1, down));
         Deque<Integer> chosen = IntStream.range(0, topology.shardCount())
                 .map(i -> Math.floorMod(first + i, topology.shardCount()))
                 .filter(shard -> !topology.placement(shard).moving()).limit(count).boxed()
@@ -80,7 +80,7 @@ public final class Planner {
     }
 
     private boolean sound(List<Integer> members) {
-        return members.size() == layout.size && layout.zones.holds(members);
+        return members.size() == layout.size && layout.zones.holds(members) && layout.active.containsAll(members);
     }
 
     /** Replaces members that are not active or that crowd a zone, and fills empty seats. */
@@ -152,7 +152,7 @@ public final class Planner {
             moved = false;
             for (int shard = 0; shard < layout.topology.shardCount(); shard++) {
                 List<Integer> members = layout.voters(shard);
-                int idlest = members.stream().filter(node -> layout.topology.node(node).state() == NodeState.ACTIVE)
+                int idlest = members.stream().filter(layout.active::contains)
                         .min(Comparator.comparingDouble(layout::leading)).orElse(members.getFirst());
                 double gap = layout.leading(members.getFirst()) - layout.leading(idlest);
                 if (gap > Math.max(layout.weight(shard) * 1.01, tolerance)) {

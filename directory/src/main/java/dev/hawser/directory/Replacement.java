@@ -4,6 +4,7 @@ import dev.hawser.protocol.Shards;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Finds new members for the shards of a node that is leaving. Every node runs this while it applies a record, so its
@@ -18,7 +19,7 @@ final class Replacement {
      * @param mayShrink whether a shard gives the node up even when nobody can take its seat
      */
     static List<Change.Place> plan(Topology topology, int leaving, boolean mayShrink) {
-        Layout layout = new Layout(topology, _ -> 1);
+        Layout layout = new Layout(topology, _ -> 1, Set.of());
         for (int shard = Shards.DIRECTORY; shard < topology.shardCount(); shard++) {
             if (!layout.voters(shard).contains(leaving)) {
                 continue;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -90,7 +91,7 @@ class PlacementTest {
             assertNull(cluster
                     .run(switch (random.nextInt(Math.min(4, now.placement(Shards.DIRECTORY).current().size() + 1))) {
                         case 0 -> List.of(new Change.AddNode(TestCluster.spec(now.nodes().size() + 1, "z" + node % 3)));
-                        case 1 -> Planner.move(now, 10, random.nextInt(48));
+                        case 1 -> Planner.move(now, Set.of(), 10, random.nextInt(48));
                         case 2 -> List.of(new Change.DrainNode(node));
                         default -> List.of(new Change.RemoveNode(node));
                     }));
@@ -98,16 +99,16 @@ class PlacementTest {
                 cluster.commit(cluster.settled(Shards.DIRECTORY));
             }
         }
-        assertNull(cluster.run(Planner.rebalance(cluster.topology(), _ -> 1)));
+        assertNull(cluster.run(Planner.rebalance(cluster.topology(), Set.of(), _ -> 1)));
         assertSound(cluster.topology());
-        assertEquals(List.of(), Planner.rebalance(cluster.topology(), _ -> 1));
+        assertEquals(List.of(), Planner.rebalance(cluster.topology(), Set.of(), _ -> 1));
     }
 
     @Example
     void aMoveChangesMembersAndKeepsEveryNodesShare() {
         TestCluster cluster = new TestCluster(15, 3, 1024);
         Spread before = new Spread(cluster.topology());
-        List<Change.Place> plan = Planner.move(cluster.topology(), 300, 900);
+        List<Change.Place> plan = Planner.move(cluster.topology(), Set.of(), 300, 900);
         assertEquals(300, plan.size());
         plan.forEach(place -> assertFalse(cluster.genesis.voters(place.shard()).containsAll(place.voters())));
         assertNull(cluster.run(plan));
@@ -116,10 +117,19 @@ class PlacementTest {
     }
 
     @Example
+    void noPlanGivesAnythingToANodeThatIsDown() {
+        Topology topology = new TestCluster(15, 3, 100).topology();
+        Stream.of(Planner.move(topology, Set.of(1), 100, 0),
+                Planner.rebalance(topology, Set.of(1), shard -> topology.placement(shard).hosts(1) ? 1 : 10))
+                .flatMap(List::stream).forEach(place -> assertTrue(
+                        !place.voters().contains(1) || topology.placement(place.shard()).hosts(1), place.toString()));
+    }
+
+    @Example
     void aNewNodeGetsItsShareFromFewMoves() {
         TestCluster cluster = new TestCluster(600, 3, 4096);
         cluster.run(new Change.AddNode(TestCluster.spec(601, "z1")));
-        List<Change.Place> plan = Planner.rebalance(cluster.topology(), _ -> 1);
+        List<Change.Place> plan = Planner.rebalance(cluster.topology(), Set.of(), _ -> 1);
         assertNull(cluster.run(plan));
         assertTrue(plan.size() < 60, plan.size() + " moves");
         assertTrue(cluster.directory.hostedShards(601).size() >= 0.8 * 4096 * 5 / 601);
@@ -130,7 +140,7 @@ class PlacementTest {
     void rebalanceRelievesTheNodesOfHotShards() {
         TestCluster cluster = new TestCluster(30, 3, 300);
         List<Integer> hot = cluster.directory.hostedShards(1);
-        assertNull(cluster.run(Planner.rebalance(cluster.topology(), shard -> hot.contains(shard) ? 10 : 1)));
+        assertNull(cluster.run(Planner.rebalance(cluster.topology(), Set.of(), shard -> hot.contains(shard) ? 10 : 1)));
         int[] load = new int[31];
         IntStream.range(0, 300).forEach(shard -> cluster.topology().placement(shard).target()
                 .forEach(node -> load[node] += hot.contains(shard) ? 10 : 1));

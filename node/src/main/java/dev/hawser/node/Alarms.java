@@ -31,6 +31,11 @@ public final class Alarms {
         }
     }
 
+    /** Withdraws an alarm whose cause has been mended. */
+    public synchronized void clear(String message) {
+        loggedAt.remove(message);
+    }
+
     /** The alarms of the last five minutes, oldest first. */
     public synchronized List<String> recent() {
         long now = System.nanoTime();

@@ -119,6 +119,7 @@ final class KeyKeeper {
 
     private void adopt(IssuedKey issued) throws IOException, RefusedException {
         if (keys.adopt(issued)) {
+            alarms.clear(PeerLinks.KEY_RETIRED);
             alarms.log("now using key " + KeyRank.epoch(issued.rank()) + " of authority "
                     + KeyRank.authority(issued.rank()));
             links.keysChanged();

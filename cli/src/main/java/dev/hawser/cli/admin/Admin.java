@@ -162,7 +162,13 @@ public final class Admin implements AutoCloseable {
 
     /** Waits briefly until every node that answers has applied an order, and returns those that have not. */
     public Set<Integer> awaitSpread(long index) throws InterruptedException {
+        return awaitSpread(index, Set.of());
+    }
+
+    /** The same for an order that cuts some nodes off, so that they will never hear of it. */
+    Set<Integer> awaitSpread(long index, Set<Integer> cutOff) throws InterruptedException {
         Set<Integer> behind = new TreeSet<>(directory().topology().members().stream().map(NodeEntry::id).toList());
+        behind.removeAll(cutOff);
         Deadline deadline = new Deadline(Duration.ofSeconds(3));
         Map<Integer, Long> versions;
         do {

@@ -10,7 +10,7 @@ import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +34,7 @@ final class AuthorityChange {
             if (topology.authorityFloor() < newest || held(admin.profile()).anyMatch(old -> old.epoch() < newest)) {
                 return;
             }
-            Authority next = unpublished(admin.profile(), current, file);
+            Authority next = unpublished(current, file);
             admin.awaitSpread(admin.order(List.of(new Change.PublishAuthority(
                     AuthorityKey.next(admin.cluster(), current.signingKey(), next.epoch(),
                             next.signingKey().publicKey(),
@@ -43,27 +43,23 @@ final class AuthorityChange {
     }
 
     /** The successor that an interrupted run saved, or else a new one, which is saved now. */
-    private static Authority unpublished(Profile profile, Authority current, Path file) throws IOException {
-        Optional<Authority> saved = held(profile).filter(each -> each.epoch() == current.epoch() + 1).findFirst();
-        if (saved.isPresent()) {
-            return saved.get();
-        }
-        Authority next = current.next();
-        new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
-                List.of(current.secret(), next.secret())).save(file.toRealPath());
-        return next;
+    private static Authority unpublished(Authority current, Path file) throws IOException {
+        Predicate<Authority> follows = each -> each.epoch() == current.epoch() + 1;
+        return held(ProfileFile.update(file, profile -> held(profile).anyMatch(follows)
+                ? profile
+                : new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
+                        Stream.concat(profile.authorities().stream(), Stream.of(current.next().secret())).toList())))
+                .filter(follows).findFirst().orElseThrow();
     }
 
     /** Once the old authority has retired, leaves only the new one's secret and root in the profile. */
     static void finish(Admin admin, Path file) throws IOException {
         Topology topology = admin.directory().topology();
         Authority authority = admin.authority();
-        Profile profile = admin.profile();
         if (topology.authorityFloor() == authority.epoch()) {
-            new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
+            ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
                     authority.issueClient(admin.cluster()), profile.key(),
-                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList())
-                    .save(file.toRealPath());
+                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList()));
         }
     }
 

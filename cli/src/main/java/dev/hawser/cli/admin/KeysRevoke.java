@@ -57,8 +57,7 @@ public final class KeysRevoke extends AdminCommand {
         if (!force) {
             requireSpare(status, cutOff, "Bring those back first; --force revokes regardless.");
         }
-        Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)));
-        unconfirmed.removeAll(cutOff);
+        Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)), cutOff);
         if (authority) {
             AuthorityChange.finish(admin, profilePath());
         }

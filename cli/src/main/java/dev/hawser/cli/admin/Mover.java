@@ -1,15 +1,14 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
 import dev.hawser.cli.Terminal;
 import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Plans new placements from the latest directory, orders them and waits for them. */
 record Mover(Admin admin, Waiting waiting, Terminal terminal) {
@@ -17,15 +16,13 @@ record Mover(Admin admin, Waiting waiting, Terminal terminal) {
     private static final int PLACES_PER_ORDER = 16_384;
 
     /** Returns the shards that were given new members or a new leader. */
-    List<Integer> run(Function<Topology, List<Change.Place>> planner) throws InterruptedException {
+    List<Integer> run(BiFunction<Topology, Set<Integer>, List<Change.Place>> planner) throws InterruptedException {
         ClusterStatus status = admin.status();
-        List<Change.Place> plan = planner.apply(status.topology());
-        Set<Integer> silent = new TreeSet<>();
-        plan.forEach(place -> place.voters().stream().filter(node -> status.silent().containsKey(node)
-                && !status.topology().placement(place.shard()).target().contains(node)).forEach(silent::add));
-        if (!silent.isEmpty()) {
-            throw CliException.failed("no shard was moved, because some would go to " + Names.nodes(silent)
-                    + ", with no answer from there; start, drain or remove what is down, and try again");
+        List<Change.Place> plan = planner.apply(status.topology(), status.silent().keySet());
+        List<Integer> passedOver = status.topology().active().stream().map(NodeSpec::id)
+                .filter(status.silent()::containsKey).toList();
+        if (!passedOver.isEmpty()) {
+            terminal.note("hawser: no answer from " + Names.nodes(passedOver) + ", so no shard is moved there");
         }
         long index = 0;
         for (int from = 0; from < plan.size(); from += PLACES_PER_ORDER) {

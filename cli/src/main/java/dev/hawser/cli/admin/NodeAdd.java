@@ -97,7 +97,8 @@ public final class NodeAdd extends AdminCommand {
         Bundle bundle = enrol(admin, node, ClusterFounder.bundleFolder(folder, id));
         cluster.rescan();
         cluster.start(id);
-        int moved = new Mover(admin, waiting, terminal()).run(now -> Planner.rebalance(now, _ -> 1)).size();
+        int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
+                .size();
         print(new Added(id, node.zone(), bundle.config().toString(), true, moved),
                 "Added and started node " + id + ". " + Mover.summary(moved, waiting));
     }
@@ -109,7 +110,7 @@ public final class NodeAdd extends AdminCommand {
     }
 
     /** The bundle is written first, so the directory never names a node whose keys are lost. */
-    private static Bundle enrol(Admin admin, NodeSpec node, Path folder)
+    private Bundle enrol(Admin admin, NodeSpec node, Path folder)
             throws IOException, InterruptedException {
         Bundle bundle = new Bundle(folder);
         if (!awaitsItsOrder(bundle, admin, node)) {
@@ -124,6 +125,7 @@ public final class NodeAdd extends AdminCommand {
             }
             throw refusal;
         }
+        ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());
         return bundle;
     }
 

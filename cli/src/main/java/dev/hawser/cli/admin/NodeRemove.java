@@ -38,6 +38,7 @@ public final class NodeRemove extends AdminCommand {
             index = admin.order(List.of(new Change.RemoveNode(node)));
             admin.awaitSpread(index);
         }
+        ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());
         List<Integer> held = status.topology().hostedShards(node);
         waiting.forMoves(admin, index, held, terminal());
         print(new Removed(node, held.size(), !waiting.noWait), "Removed node " + node + ". "

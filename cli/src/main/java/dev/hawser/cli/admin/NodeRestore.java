@@ -32,7 +32,8 @@ public final class NodeRestore extends AdminCommand {
         if (entry.state() != NodeState.ACTIVE) {
             admin.awaitSpread(admin.order(List.of(new Change.RestoreNode(node))));
         }
-        int moved = new Mover(admin, waiting, terminal()).run(topology -> Planner.rebalance(topology, _ -> 1)).size();
+        int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
+                .size();
         print(new Restored(node, moved, !waiting.noWait),
                 "Restored node " + node + ". " + Mover.summary(moved, waiting));
     }

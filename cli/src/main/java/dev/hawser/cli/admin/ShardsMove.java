@@ -30,11 +30,12 @@ public final class ShardsMove extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        List<Integer> shards = new Mover(admin, waiting, terminal()).run(topology -> {
+        List<Integer> shards = new Mover(admin, waiting, terminal()).run((topology, down) -> {
             int all = topology.shardCount();
             requireUsage(count <= all, "the cluster has only " + Names.count(all, "shard"));
             requireUsage(first == null || (first >= 0 && first < all), "--first is from 0 to " + (all - 1));
-            return Planner.move(topology, count, first == null ? ThreadLocalRandom.current().nextInt(all) : first);
+            return Planner.move(topology, down, count,
+                    first == null ? ThreadLocalRandom.current().nextInt(all) : first);
         });
         print(new Moved(shards.size(), shards, !waiting.noWait), Mover.summary(shards.size(), waiting));
     }

@@ -7,7 +7,8 @@ import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntToDoubleFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,11 +42,12 @@ public final class ShardsRebalance extends AdminCommand {
     @Override
     protected void run(Admin admin) throws InterruptedException {
         IntToDoubleFunction load = seconds == 0 ? _ -> 1 : measure(admin);
-        Function<Topology, List<Change.Place>> planner = topology -> leadersOnly
-                ? Planner.rebalanceLeaders(topology, load)
-                : Planner.rebalance(topology, load);
+        BiFunction<Topology, Set<Integer>, List<Change.Place>> planner = (topology, down) -> leadersOnly
+                ? Planner.rebalanceLeaders(topology, down, load)
+                : Planner.rebalance(topology, down, load);
         if (dryRun) {
-            List<Change.Place> plan = planner.apply(admin.directory().topology());
+            ClusterStatus status = admin.status();
+            List<Change.Place> plan = planner.apply(status.topology(), status.silent().keySet());
             plan.forEach(place -> printRow(place, place.summary()));
             say(Names.count(plan.size(), "shard") + " would move.");
             return;

@@ -58,7 +58,7 @@ final class Diagnosis {
 
     private void nodes() {
         List<Integer> down = nodes(node -> node.state() != NodeState.ABSENT && !answered(node.id())
-                && !status.state(node.id()).equals("drained"));
+                && !status.state(node.id()).equals("drained") && !hasNoValidKey(node));
         if (!down.isEmpty()) {
             add(Level.WARNING,
                     "No answer from " + Names.nodes(down) + " (" + status.silent().get(down.getFirst()) + ").",
@@ -158,8 +158,8 @@ final class Diagnosis {
         about(nodes(node -> KeyRank.authority(node.newestRank()) < newest), Level.WARNING,
                 "The old authority cannot retire, because the new one has issued no key to %s.",
                 "Run `hawser keys rotate --authority` again once every node is up.");
-        about(nodes(node -> status.silent().getOrDefault(node.id(), "").contains("retired")), Level.WARNING,
-                "Only a retired key is left on %s.", "Run `hawser keys enrol --node %s`.");
+        about(nodes(this::hasNoValidKey), Level.WARNING,
+                "Only a retired key is left on %s.", "With the node running, run `hawser keys enrol --node %s`.");
         List<Integer> behind = status.shardsHonouringOldKeys(_ -> true);
         if (!behind.isEmpty()) {
             add(Level.NOTE, "The retirement of old keys is yet to commit in " + Names.shards(behind) + ".", "");
@@ -179,6 +179,12 @@ final class Diagnosis {
 
     private static String one(Collection<Integer> nodes) {
         return nodes.size() == 1 ? Names.arguments(nodes) : "N";
+    }
+
+    /** It shows a key that is retired, or its floor is one that only a forced retirement sets. */
+    private boolean hasNoValidKey(NodeEntry node) {
+        return !answered(node.id()) && (KeyRank.epoch(node.newestRank()) == 0
+                || status.silent().getOrDefault(node.id(), "").contains("retired key"));
     }
 
     private boolean answered(int node) {

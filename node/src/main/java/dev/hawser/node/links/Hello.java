@@ -21,7 +21,7 @@ public record Hello(Lane lane, long boot, long serial, String refusal) {
     String explainRefusal(int refuser) {
         String told = "node " + refuser + " refuses this node: " + refusal;
         if (refusal.equals(Refusal.RETIRED_KEY.code())) {
-            return told + "; it has been removed, or needs a new key from `hawser keys enrol`";
+            return PeerLinks.KEY_RETIRED;
         }
         return refusal.equals(Refusal.TWIN.code()) ? told + "; another process runs with this node's keys" : told;
     }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * before it, which is also how a new key comes into use without a gap. Every decision is made on the pulse thread.
  */
 public final class PeerLinks implements AutoCloseable {
+    /** One alarm, however many peers say so. */
+    public static final String KEY_RETIRED = "peers refuse this node: retired_key; it has been removed, or needs a new"
+            + " key from `hawser keys enrol`";
     private static final int MAX_CONNECTIONS = 8192;
     /** How long a replaced connection is still read, for the frames on their way. */
     private static final int LINGER_MILLIS = 2000;

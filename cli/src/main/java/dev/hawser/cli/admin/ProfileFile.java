@@ -1,0 +1,47 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.Terminal;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.Topology;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Edits the admin profile. Edits take turns, because one that overwrote another could lose an authority's secret. */
+final class ProfileFile {
+    private static final int MOST_SEEDS = 16;
+
+    private ProfileFile() {}
+
+    /** Applies the edit to the file as it is now, and returns the result. */
+    static synchronized Profile update(Path profile, UnaryOperator<Profile> edit) throws IOException {
+        Path file = profile.toRealPath();
+        try (FileChannel turn = FileChannel.open(file.resolveSibling("." + file.getFileName() + ".lock"),
+                StandardOpenOption.CREATE, StandardOpenOption.WRITE); var _ = turn.lock()) {
+            Profile edited = edit.apply(Profile.load(file));
+            edited.save(file);
+            return edited;
+        }
+    }
+
+    /** Swaps removed nodes among the seeds for current ones, so that the profile outlives the founding nodes. */
+    static void refreshSeeds(Path file, Topology topology, Terminal terminal) {
+        Set<String> removed = topology.nodes().stream().filter(NodeEntry::removed).map(node -> node.spec().client())
+                .collect(Collectors.toSet());
+        try {
+            update(file, profile -> profile.withSeeds(Stream
+                    .concat(profile.seeds().stream().filter(seed -> !removed.contains(seed)),
+                            topology.active().stream().map(NodeSpec::client))
+                    .distinct().limit(Math.max(MOST_SEEDS, profile.seeds().size())).toList()));
+        } catch (IOException e) {
+            terminal.note("hawser: the change is made, but the seeds in " + file + " could not be updated: " + e);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.cli.Json;
+import dev.hawser.cli.Main;
+import dev.hawser.cli.cluster.ClusterSpec;
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.node.Bundle;
+import dev.hawser.node.ClusterFounder;
+import dev.hawser.node.Node;
+import dev.hawser.node.NodeConfig;
+import dev.hawser.node.NodeThreads;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real nodes in the test's JVM, operated only through the command line. */
+final class OperatedCluster implements AutoCloseable {
+    record Ran(int exit, String out, String err) {
+        JsonNode json() throws IOException {
+            return Json.MAPPER.readTree(out);
+        }
+    }
+
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    final Path dir;
+    final Path profile;
+    /** The first of three ports that no node uses yet. */
+    final int sparePort;
+    private final NodeThreads threads;
+    private final Map<Integer, Node> running = new HashMap<>();
+
+    OperatedCluster(Path dir, int nodes, int shards, Map<String, String> settings) throws Exception {
+        this.dir = dir;
+        profile = ClusterFounder.adminProfile(dir);
+        ClusterSpec spec = ClusterSpec.of(nodes, shards, Ports.freeBase(nodes + 1));
+        sparePort = spec.basePort() + nodes * Ports.PER_NODE;
+        Map<String, String> lines = new HashMap<>(settings);
+        lines.put("memory", "32MiB");
+        ClusterFounder.found(dir, IntStream.rangeClosed(1, nodes).mapToObj(spec::listening).toList(), shards,
+                spec.replicas(), spec.setsPerNode(), _ -> lines);
+        threads = NodeThreads.shared(nodes);
+        start(IntStream.rangeClosed(1, nodes).toArray());
+        awaitAtRest();
+    }
+
+    Path bundle(int node) {
+        return ClusterFounder.bundleFolder(dir, node);
+    }
+
+    void start(int... nodes) throws IOException {
+        for (int node : nodes) {
+            running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads));
+        }
+    }
+
+    void stop(int... nodes) {
+        IntStream.of(nodes).forEach(node -> running.remove(node).close());
+    }
+
+    void emptyDisk(int node) throws IOException {
+        Files.move(bundle(node).resolve("data"), bundle(node).resolve("lost-data"));
+    }
+
+    /** Runs a command line, split at spaces, under the admin profile. */
+    Ran run(String line) {
+        return run(profile, new byte[0], line);
+    }
+
+    Ran run(Path as, byte[] input, String line) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        int exit = Main.run(new ByteArrayInputStream(input), out, err, Stream
+                .concat(Stream.of(line.split(" ")), Stream.of("--profile", as.toString())).toArray(String[]::new));
+        return new Ran(exit, out.toString(StandardCharsets.UTF_8), err.toString(StandardCharsets.UTF_8));
+    }
+
+    Ran ok(String line) {
+        Ran ran = run(line);
+        assertEquals(0, ran.exit(), () -> line + ": " + ran + run("status").out());
+        return ran;
+    }
+
+    /** Checks that the command exits with 1, and says this. */
+    void refused(String line, String saying) {
+        Ran ran = run(line);
+        assertTrue(ran.exit() == 1 && (ran.out() + ran.err()).contains(saying), () -> line + ": " + ran);
+    }
+
+    JsonNode status() throws IOException {
+        return ok("status --json").json();
+    }
+
+    JsonNode node(int id) throws IOException {
+        return status().get("nodes").get(id - 1);
+    }
+
+    void await(String what, Callable<Boolean> condition) throws Exception {
+        Deadline deadline = new Deadline(PATIENCE);
+        while (!condition.call()) {
+            assertTrue(deadline.pause(), () -> "never happened: " + what + "\n" + run("status --shards"));
+        }
+    }
+
+    void awaitSaying(String text) throws Exception {
+        await(text, () -> run("status").out().contains(text));
+    }
+
+    /** Waits until every shard serves, and nothing is moving or catching up. */
+    void awaitAtRest() throws Exception {
+        await("at rest", () -> {
+            Ran status = run("status");
+            return status.exit() == 0 && Stream.of("DOWN", "Moving", "Catching up", "yet to commit", "not yet in use")
+                    .noneMatch(status.out()::contains);
+        });
+    }
+
+    @Override
+    public void close() {
+        running.values().forEach(Node::close);
+        threads.close();
+    }
+}

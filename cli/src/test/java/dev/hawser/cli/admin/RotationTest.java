@@ -1,0 +1,80 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.client.Profile;
+import dev.hawser.node.pki.Authority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RotationTest {
+    @TempDir
+    Path dir;
+
+    private static List<Integer> epochs(OperatedCluster cluster) throws IOException {
+        return cluster.status().get("nodes").valueStream().map(node -> node.get("key_epoch").asInt()).toList();
+    }
+
+    private static List<Authority> held(OperatedCluster cluster) throws IOException {
+        return Profile.load(cluster.profile).authorities().stream().map(Authority::of).toList();
+    }
+
+    @Test
+    void keysRotateAndAreRevokedUnderLoad() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
+            cluster.ok("keys rotate --all");
+            cluster.ok("keys rotate --node 2");
+            assertEquals(List.of(2, 3, 2, 2, 2), epochs(cluster));
+
+            cluster.ok("keys revoke --node 4");
+            cluster.awaitSaying("hawser keys enrol --node 4");
+            cluster.ok("keys enrol --node 4");
+            cluster.awaitSaying("is healthy");
+        }
+    }
+
+    @Test
+    void anAuthorityRotationResumesWithTheSecretItSaved() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
+            Path oldCopy = Files.copy(cluster.profile, dir.resolve("old.profile"));
+            // As a run leaves it that dies between saving the secret and sending the order.
+            Authority next = held(cluster).getFirst().next();
+            ProfileFile.update(cluster.profile, old -> new Profile(old.cluster(), old.seeds(), old.roots(),
+                    old.certificate(), old.key(), List.of(old.authorities().getFirst(), next.secret())));
+
+            cluster.stop(5);
+            cluster.refused("keys rotate --authority", "Still on old keys: node 5");
+            assertEquals(2, held(cluster).size());
+            cluster.start(5);
+            cluster.ok("keys rotate --authority");
+
+            assertEquals(List.of(2, 2, 2, 2, 2), epochs(cluster));
+            assertEquals(List.of(next.ca()), held(cluster).stream().map(Authority::ca).toList());
+            assertTrue(cluster.run(oldCopy, new byte[0], "tenant create a").err().contains("has been retired"));
+            cluster.ok("tenant create a");
+        }
+    }
+
+    @Test
+    void aNodeThatSleptThroughTwoAuthoritiesIsEnrolledAgain() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
+            cluster.stop(5);
+            for (int authority = 1; authority <= 2; authority++) {
+                cluster.refused("keys rotate --authority", "Still on old keys: node 5");
+                cluster.ok("keys revoke --authority");
+                assertEquals(authority, cluster.status().get("authority_floor").asInt());
+            }
+            cluster.start(5);
+            cluster.awaitSaying("hawser keys enrol --node 5");
+            cluster.ok("keys enrol --node 5");
+            cluster.stop(1);
+            cluster.await("node 5 counts", () -> cluster.run("node safe-to-stop 2").exit() == 0);
+        }
+    }
+}
