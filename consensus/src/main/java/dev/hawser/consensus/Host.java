@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface Host {
     int self();
 
+    /** The rank of the key that {@link #seal} uses. It never falls. */
+    long keyRank();
+
     Membership membership();
 
     Peers peers();

@@ -86,7 +86,9 @@ final class RosterPlanner {
         if (node == replica.host.self()) {
             nonce = replica.voice().nonce();
         }
-        return new Roster.Member(node, nonce, mayStep ? Math.max(floor, membership.keyFloor(node)) : floor);
+        // A leader that wrote its own key's retirement could seal nothing after it, so it leaves that to the next.
+        boolean ownKey = node == replica.host.self() && membership.keyFloor(node) > replica.host.keyRank();
+        return new Roster.Member(node, nonce, mayStep && !ownKey ? Math.max(floor, membership.keyFloor(node)) : floor);
     }
 
     private @Nullable Feeder feeder(int node) {

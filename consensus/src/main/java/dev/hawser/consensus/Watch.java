@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the term's leader is still at work, and when to stand in its place. */
@@ -125,7 +126,7 @@ final class Watch {
     }
 
     private void stand() {
-        if (!replica.chain.roster().isVoter(host.self())) {
+        if (!mayLead()) {
             return;
         }
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
@@ -137,8 +138,15 @@ final class Watch {
     private boolean couldWin() {
         Peers peers = host.peers();
         Quorum quorum = replica.quorum();
-        return replica.chain.roster().isVoter(host.self()) && peers.healthy(host.self())
+        return mayLead() && peers.healthy(host.self())
                 && quorum.isMajority(peers::healthy) && (isSure() || quorum.isEveryone(peers::reachable));
+    }
+
+    /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
+    private boolean mayLead() {
+        Roster roster = replica.chain.roster();
+        return roster.isVoter(host.self())
+                && host.keyRank() >= Objects.requireNonNull(roster.member(host.self())).keyFloor();
     }
 
     private boolean isSure() {

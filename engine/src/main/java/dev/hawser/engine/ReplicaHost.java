@@ -60,6 +60,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public long keyRank() {
+        return flusher.signer().enrolment().rank();
+    }
+
+    @Override
     public Membership membership() {
         return loop.directory;
     }
