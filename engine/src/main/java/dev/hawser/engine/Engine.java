@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.IssuedKey;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.gate.Gate;
 import dev.hawser.protocol.gate.Peer;
@@ -53,6 +54,7 @@ public final class Engine {
     private final AtomicLong waitingFrameBytes = new AtomicLong();
 
     private volatile boolean founded;
+    private volatile @Nullable IssuedKey issuedKey;
     private long tickAt;
     private long secondAt;
     private long gatherUntil;
@@ -147,6 +149,13 @@ public final class Engine {
         desk.answerApplied();
         loop.platform.connect(loop.directory.peersOf(loop.self()));
         loop.platform.directoryChanged();
+        IssuedKey issued = loop.directory.issuedKey(loop.self());
+        if (issued != null && !issued.equals(issuedKey)) {
+            flusher.afterSync(() -> {
+                issuedKey = issued;
+                loop.platform.directoryChanged();
+            });
+        }
     }
 
     /** Takes one frame from a peer. The buffer is not kept. */
@@ -286,6 +295,14 @@ public final class Engine {
     /** Whether the replicas made at start are durable, so that the first-boot marker can go. */
     public boolean founded() {
         return founded;
+    }
+
+    /**
+     * The newest key ordered for this node, once that order is on this disk. If a power loss took the order from nodes
+     * that had taken up such keys, none could check the others' seals, which may be under an authority that it named.
+     */
+    public @Nullable IssuedKey issuedKey() {
+        return issuedKey;
     }
 
     public void useSigner(Signer newer) {

@@ -6,11 +6,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
 import dev.hawser.directory.Topology;
+import dev.hawser.engine.Engine;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.links.PeerLinks;
-import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.transport.RefusedException;
 import dev.hawser.wire.MalformedException;
@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a node's keys and trust in step with the directory, and serves the operations that give it new keys. */
@@ -32,20 +31,20 @@ final class KeyKeeper {
     private final KnownTrust trust;
     private final Directory directory;
     private final PeerLinks links;
-    private final Consumer<Signer> useSigner;
+    private final Engine engine;
     private final Executor files;
     private final Alarms alarms;
     private final AtomicBoolean saveQueued = new AtomicBoolean();
     private @Nullable Topology seen;
 
     KeyKeeper(int node, KeyRing keys, KnownTrust trust, Directory directory, PeerLinks links,
-            Consumer<Signer> useSigner, Executor files, Alarms alarms) {
+            Engine engine, Executor files, Alarms alarms) {
         this.node = node;
         this.keys = keys;
         this.trust = trust;
         this.directory = directory;
         this.links = links;
-        this.useSigner = useSigner;
+        this.engine = engine;
         this.files = files;
         this.alarms = alarms;
     }
@@ -59,11 +58,8 @@ final class KeyKeeper {
     @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.
     synchronized void directoryChanged() {
         Topology topology = directory.topology();
-        if (topology == seen) {
-            return;
-        }
+        boolean learned = topology != seen && trust.learn(KnownTrust.Facts.of(topology));
         seen = topology;
-        boolean learned = trust.learn(KnownTrust.Facts.of(topology));
         if (learned) {
             links.keysChanged();
         }
@@ -85,7 +81,7 @@ final class KeyKeeper {
     }
 
     private @Nullable IssuedKey newlyIssued() {
-        IssuedKey issued = directory.issuedKey(node);
+        IssuedKey issued = engine.issuedKey();
         return issued != null && issued.rank() > keys.current().rank() ? issued : null;
     }
 
@@ -124,7 +120,7 @@ final class KeyKeeper {
                     + KeyRank.authority(issued.rank()));
             links.keysChanged();
             // Sealing with the new key retires the old one, which closes every link that still shows it.
-            links.afterRekeying(() -> useSigner.accept(keys.current().signer()));
+            links.afterRekeying(() -> engine.useSigner(keys.current().signer()));
         }
     }
 }

@@ -54,7 +54,7 @@ final class Wiring implements Platform, LinkHost {
             links.close();
             throw e;
         }
-        keeper = new KeyKeeper(config.node(), parts.keys(), parts.trust(), directory, links, engine::useSigner,
+        keeper = new KeyKeeper(config.node(), parts.keys(), parts.trust(), directory, links, engine,
                 threads.keys(), parts.alarms());
     }
 
