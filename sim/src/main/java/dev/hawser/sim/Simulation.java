@@ -1,0 +1,95 @@
+package dev.hawser.sim;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.sim.act.Clients;
+import dev.hawser.sim.act.Fault;
+import dev.hawser.sim.act.Nemesis;
+import dev.hawser.sim.act.Operator;
+import dev.hawser.sim.act.Recovery;
+import dev.hawser.sim.check.Check;
+import dev.hawser.sim.check.NoFalseAlarms;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.World;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster of some shape, under load and faults for a while, and then left to recover. */
+public final class Simulation {
+    /**
+     * What became of a seed.
+     *
+     * @param failure null if every check passed
+     * @param state where everything stood at the failure
+     */
+    public record Result(long seed, @Nullable Throwable failure, String state, long fingerprint, long simulatedNanos,
+            Map<Landmark, Long> landmarks) {
+
+        /** The name of the check that failed; an exception from the product counts as one. */
+        public String check() {
+            return failure instanceof Violation violation ? violation.check() : failure == null ? "none" : "exception";
+        }
+    }
+
+    private Simulation() {}
+
+    public static Result run(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        World world = new World(dice, Shape.draw(dice), tracer);
+        // Each seed uses only some kinds of fault, so that each kind is dense in some runs.
+        List<Fault> faults = dice.shuffled(List.of(Fault.values()))
+                .subList(0, dice.among(3, 5, 8, 12, Fault.values().length));
+        world.watch(new NoFalseAlarms(world));
+        return judge(seed, world, () -> play(world, faults, () -> {}));
+    }
+
+    /** Plays a script under all the checks. */
+    public static Result judge(long seed, World world, Runnable script) {
+        Check.installAll(world);
+        Throwable failure = null;
+        try {
+            script.run();
+        } catch (RuntimeException | StackOverflowError e) {
+            failure = e;
+        }
+        Map<Landmark, Long> landmarks = new EnumMap<>(Landmark.class);
+        Arrays.stream(Landmark.values()).forEach(landmark -> landmarks.put(landmark, world.timesReached(landmark)));
+        return new Result(seed, failure, failure == null ? "" : world.describe(), world.fingerprint(),
+                world.scheduler.now(), landmarks);
+    }
+
+    /** Runs load and faults, calls {@code faultsEnd}, and requires recovery. */
+    public static void play(World world, List<Fault> faults, Runnable faultsEnd) {
+        Dice dice = world.dice;
+        Operator operator = new Operator(world);
+        Clients clients = new Clients(world, operator);
+        Nemesis nemesis = new Nemesis(world, operator, clients, faults);
+        world.trace(() -> world.shape + " " + faults);
+        world.machines().forEach(Machine::start);
+        clients.addTenant();
+        clients.addTenant();
+        // Most seeds let the cluster form first; the rest test the founding itself.
+        if (!dice.oneIn(10)) {
+            world.scheduler.runUntil(operator::isIdle, 5 * SECOND);
+        }
+
+        long duration = dice.nextLong(3 * SECOND, 12 * SECOND);
+        clients.start(duration / dice.among(20, 40, 80));
+        nemesis.start(duration / dice.among(5, 10, 20, 30));
+        world.scheduler.run(duration);
+
+        world.trace(() -> "faults end");
+        clients.stop();
+        nemesis.stop();
+        faultsEnd.run();
+        new Recovery(world, operator, nemesis::vouchForIntactDisks).run();
+    }
+}

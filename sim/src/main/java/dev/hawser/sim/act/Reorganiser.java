@@ -1,0 +1,86 @@
+package dev.hawser.sim.act;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.Topology;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.World;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Chooses an operator's changes to placement, nodes and keys. */
+final class Reorganiser {
+    private static final int MAX_NODES = 10;
+
+    private final World world;
+    private final Dice dice;
+    private final Operator operator;
+    private final LossBudget budget;
+    /** Nodes that an order, perhaps still on its way, takes out of service. */
+    private final Set<Integer> leaving = new TreeSet<>();
+
+    Reorganiser(World world, Operator operator, LossBudget budget) {
+        this.world = world;
+        this.operator = operator;
+        this.budget = budget;
+        dice = world.dice;
+    }
+
+    void apply(Fault fault, Machine machine) {
+        Topology topology = world.history.directory().topology();
+        List<Integer> active = topology.active().stream().map(NodeSpec::id).filter(node -> !leaving.contains(node))
+                .toList();
+        switch (fault) {
+            case MOVE -> move(dice.nextInt(world.shape.shards()), active);
+            case MOVE_DIRECTORY -> move(DIRECTORY, active);
+            case ADD_NODE -> {
+                if (topology.nodes().size() < MAX_NODES) {
+                    operator.addNode();
+                }
+            }
+            case DRAIN_NODE -> {
+                if (mayVacate(machine, active)) {
+                    operator.order(new Change.DrainNode(machine.node));
+                }
+            }
+            case REMOVE_NODE -> remove(machine, active);
+            case ROTATE_KEYS -> operator.rotateKeys(topology.members().stream().map(NodeEntry::id)
+                    .filter(node -> isKnown(node) && (node == machine.node || !dice.oneIn(3))).toList());
+            case ROTATE_AUTHORITY -> {
+                if (topology.members().stream().allMatch(node -> isKnown(node.id()))) {
+                    operator.rotateAuthority();
+                }
+            }
+            default -> throw new IllegalArgumentException(fault + " is not a reorganisation");
+        }
+    }
+
+    private boolean isKnown(int node) {
+        return world.machines().stream().anyMatch(machine -> machine.node == node);
+    }
+
+    private void move(int shard, List<Integer> active) {
+        int size = Math.min(active.size(), dice.oneIn(6) ? dice.among(3, 4, 5) : world.shape.replicas());
+        if (budget.shrinkTo(size)) {
+            operator.move(shard, dice.shuffled(active).subList(0, size));
+        }
+    }
+
+    private void remove(Machine machine, List<Integer> active) {
+        if (budget.mayLose(machine) && mayVacate(machine, active) && budget.mayLose(machine)) {
+            budget.markRemoved(machine);
+            operator.order(new Change.RemoveNode(machine.node));
+        }
+    }
+
+    /** With no node to take its seats, the node's shards shrink. */
+    private boolean mayVacate(Machine machine, List<Integer> active) {
+        return active.contains(machine.node) && active.size() > 1 && budget.shrinkTo(active.size() - 1)
+                && leaving.add(machine.node);
+    }
+}

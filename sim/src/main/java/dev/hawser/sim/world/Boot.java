@@ -1,0 +1,251 @@
+package dev.hawser.sim.world;
+
+import static dev.hawser.sim.world.Scheduler.MICRO;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.Platform;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.storage.LogStore;
+import dev.hawser.storage.StoreHost;
+import dev.hawser.storage.StoreSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One process: the production engine and store, on simulated threads, links and clock. */
+public final class Boot implements Platform {
+    private static final long NEVER = Long.MAX_VALUE;
+    /** A loop that asks for this many turns in a row without a rest is spinning. */
+    private static final int MAX_RESTLESS_TURNS = 20_000;
+
+    public final Machine machine;
+    /** This end of each link, by peer. */
+    final Map<Integer, Wire> wires = new TreeMap<>();
+    Set<Integer> wanted = Set.of();
+
+    private final World world;
+    private final String name;
+    private final Dice dice;
+    private final long clockOrigin;
+    private final double clockRate;
+    private final List<Runnable> whilePaused = new ArrayList<>();
+    private final List<String> alarms = new ArrayList<>();
+    private @Nullable Engine engine;
+    private @Nullable WatchedStore store;
+    private long stepAt = NEVER;
+    private long stepsAsked;
+    private int restlessTurns;
+    private boolean paused;
+    private boolean ended;
+
+    Boot(World world, Machine machine, String name) {
+        this.world = world;
+        this.machine = machine;
+        this.name = name;
+        dice = new Dice(world.dice.nextLong());
+        // The origin of a monotonic clock is arbitrary, and may be negative.
+        clockOrigin = dice.nextLong() >> 2;
+        clockRate = world.shape.skewed() ? dice.nextDouble(0.75, 1.33) : 1;
+    }
+
+    void start() throws IOException {
+        world.trace(() -> this + " starts");
+        StoreHost threads = new StoreHost(task -> write(world.shape.syncNanos(), task),
+                task -> write(4 * world.shape.syncNanos(), task), this::wake);
+        WatchedStore opened = new WatchedStore(world, this,
+                LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
+        store = opened;
+        world.tell(watcher -> watcher.opened(this, opened));
+        engine = new Engine(world.shape.settings(node()), machine.signer, new Directory(world.keys.genesis()), opened,
+                this, machine.firstBoot);
+        wake();
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    public int node() {
+        return machine.node;
+    }
+
+    public Engine engine() {
+        return Objects.requireNonNull(engine);
+    }
+
+    public WatchedStore store() {
+        return Objects.requireNonNull(store);
+    }
+
+    public boolean leads(int shard) {
+        Replica replica = engine().replica(shard);
+        return replica != null && replica.leads();
+    }
+
+    public boolean isAlive() {
+        return !ended;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public List<String> alarms() {
+        return alarms;
+    }
+
+    /** Freezes every thread of the process. Its clock goes on. */
+    public void pause(boolean pause) {
+        if (pause != paused) {
+            world.trace(() -> this + (pause ? " is paused" : " resumes"));
+            paused = pause;
+            // Its threads wake in any order.
+            whilePaused.forEach(task -> later(dice.nextLong(MILLI), task));
+            whilePaused.clear();
+        }
+    }
+
+    /** Runs a task in this process, unless it has ended by then. */
+    public void later(long nanos, Runnable task) {
+        world.scheduler.after(nanos, () -> {
+            if (paused) {
+                whilePaused.add(task);
+            } else if (!ended) {
+                task.run();
+            }
+        });
+    }
+
+    /** Takes turns, with no time passing, until the loop has nothing to do. */
+    public void drain() {
+        long rest;
+        do {
+            rest = step();
+        } while (rest == 0);
+    }
+
+    private void write(long usualNanos, Runnable task) {
+        later(world.vary(usualNanos), () -> {
+            if (machine.mayWrite(() -> write(usualNanos, task))) {
+                task.run();
+            }
+        });
+    }
+
+    private void stepIn(long nanos) {
+        long at = world.scheduler.now() + nanos;
+        if (at < stepAt) {
+            stepAt = at;
+            long asked = ++stepsAsked;
+            later(nanos, () -> {
+                if (asked == stepsAsked) {
+                    stepAt = NEVER;
+                    step();
+                }
+            });
+        }
+    }
+
+    private long step() {
+        long rest = engine().step();
+        restlessTurns = rest > 0 ? 0 : restlessTurns + 1;
+        if (restlessTurns > MAX_RESTLESS_TURNS) {
+            throw new Violation("progress", this + "'s event loop never rests");
+        }
+        machine.firstBoot &= !engine().founded();
+        world.history.see(engine().directory());
+        world.tell(watcher -> watcher.stepped(this));
+        stepIn((long) (rest / clockRate) + MICRO);
+        return rest;
+    }
+
+    void useKey(Signer signer) {
+        later(0, () -> {
+            world.network.rekey(this);
+            engine().useSigner(machine.signer);
+            world.trace(() -> this + " signs with key " + Words.rank(signer.enrolment().rank()));
+            world.reach(Landmark.KEY_ADOPTED, this);
+        });
+    }
+
+    @Override
+    public long nanos() {
+        return clockOrigin + (long) (world.scheduler.now() * clockRate);
+    }
+
+    @Override
+    public long wallMillis() {
+        return 1_800_000_000_000L + (long) (world.scheduler.now() * clockRate) / MILLI;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return dice;
+    }
+
+    @Override
+    public void wake() {
+        stepIn(dice.nextLong(5 * MICRO, 100 * MICRO));
+    }
+
+    @Override
+    public void offload(boolean bulk, Runnable task) {
+        later(world.vary(bulk ? world.shape.syncNanos() : 50 * MICRO), task);
+    }
+
+    @Override
+    public void send(int node, Frame frame) {
+        world.network.send(this, node, frame);
+    }
+
+    @Override
+    public boolean hasRoom(int node) {
+        Wire wire = wires.get(node);
+        return wire != null && wire.hasRoom();
+    }
+
+    @Override
+    public void connect(Map<Integer, String> peers) {
+        wanted = new TreeSet<>(peers.keySet());
+        later(world.vary(world.shape.linkNanos()), () -> world.network.maintain(this));
+    }
+
+    @Override
+    public void directoryChanged() {
+        Directory directory = engine().directory();
+        world.trace(() -> this + " has directory version " + directory.version());
+        directory.topology().nodes().forEach(each -> machine.knownFloors.merge(each.id(), each.keyFloor(), Math::max));
+        IssuedKey issued = engine().issuedKey();
+        if (issued != null && issued.rank() > machine.signer.enrolment().rank()) {
+            // The bundle is written on another thread, and perhaps to another disk.
+            later(world.vary(2 * world.shape.syncNanos()),
+                    () -> machine.install(world.keys.signer(node(), issued.rank())));
+        }
+    }
+
+    @Override
+    public void alarm(String message) {
+        world.trace(() -> this + " raises an alarm: " + message);
+        alarms.add(message);
+        if (message.contains("another process")) {
+            world.reach(Landmark.TWIN_DISPLACED, this);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

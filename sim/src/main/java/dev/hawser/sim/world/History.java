@@ -1,0 +1,166 @@
+package dev.hawser.sim.world;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+
+import dev.hawser.api.StoredEvent;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.Genesis;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.Roster;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What really happened: every entry that was ever stored, and each shard's committed log. No node can see it. */
+public final class History {
+    /** One entry. */
+    public static final class Fact {
+        public final Entry entry;
+        public final Seal seal;
+        /** Who stored it first. */
+        public final Boot maker;
+        /** The entry before it, or null for a shard's first. */
+        public final @Nullable Fact before;
+        /** The roster in force once it is in a log. */
+        public final Roster roster;
+        final BitSet syncedBy = new BitSet();
+
+        Fact(Entry entry, Seal seal, Boot maker, @Nullable Fact before, Roster roster) {
+            this.entry = entry;
+            this.seal = seal;
+            this.maker = maker;
+            this.before = before;
+            this.roster = roster;
+        }
+
+        /** Whether a sync on that node has ever covered it. */
+        public boolean wasSyncedBy(int node) {
+            return syncedBy.get(node);
+        }
+
+        @Override
+        public String toString() {
+            return Words.of(entry);
+        }
+    }
+
+    private final World world;
+    private final Map<Hash, Fact> facts = new HashMap<>();
+    private final List<List<Fact>> logs = new ArrayList<>();
+    private final Map<List<String>, List<StoredEvent>> streams = new HashMap<>();
+    private final Set<Hash> forgeries = new HashSet<>();
+    private Directory directory;
+
+    History(World world, Genesis genesis) {
+        this.world = world;
+        directory = new Directory(genesis);
+        for (int shard = DIRECTORY; shard < genesis.shardCount(); shard++) {
+            logs.add(new ArrayList<>());
+        }
+    }
+
+    /** The newest copy that any node has had. */
+    public Directory directory() {
+        return directory;
+    }
+
+    public List<Fact> log(int shard) {
+        return logs.get(shard + 1);
+    }
+
+    /** The newest committed roster. */
+    public Roster roster(int shard) {
+        return log(shard).isEmpty() ? founding(shard) : log(shard).getLast().roster;
+    }
+
+    /** A stream's committed events. */
+    public List<StoredEvent> stream(String tenant, String stream) {
+        return streams.getOrDefault(List.of(tenant, stream), List.of());
+    }
+
+    /** The stream's version once its shard was committed through {@code index}. */
+    public long version(String tenant, String stream, long index) {
+        return stream(tenant, stream).stream().filter(event -> event.index() <= index).count();
+    }
+
+    public @Nullable Fact fact(Hash hash) {
+        return facts.get(hash);
+    }
+
+    public boolean isCommitted(Fact fact) {
+        List<Fact> log = log(fact.entry.shard());
+        return fact.entry.index() <= log.size() && log.get((int) fact.entry.index() - 1).equals(fact);
+    }
+
+    /** Allows a replica that cannot know better to store a forged entry. It must still never commit. */
+    public void tolerate(Entry forged) {
+        forgeries.add(forged.hash());
+    }
+
+    public boolean isForged(Fact fact) {
+        return forgeries.contains(fact.entry.hash());
+    }
+
+    int[] commits() {
+        int[] commits = new int[logs.size()];
+        Arrays.setAll(commits, at -> logs.get(at).size());
+        return commits;
+    }
+
+    void see(Directory copy) {
+        if (copy.version() > directory.version()) {
+            directory = copy;
+        }
+    }
+
+    Fact stored(Boot boot, Entry entry, Seal seal) {
+        Fact known = facts.get(entry.hash());
+        if (known != null) {
+            return known;
+        }
+        Fact before = facts.get(entry.header().previous());
+        Fact fact = new Fact(entry, seal, boot, before, entry.body() instanceof Control control
+                ? control.roster()
+                : before == null ? founding(entry.shard()) : before.roster);
+        facts.put(entry.hash(), fact);
+        world.trace(() -> boot + " makes " + fact);
+        if (!isForged(fact)) {
+            world.tell(watcher -> watcher.made(fact));
+        }
+        return fact;
+    }
+
+    /** Records that a replica has committed {@code log} through {@code index}. */
+    void commit(Boot boot, List<Fact> log, int index) {
+        Fact last = log.get(index - 1);
+        world.tell(watcher -> watcher.committing(boot, last));
+        List<Fact> committed = log(last.entry.shard());
+        while (committed.size() < index) {
+            Fact fact = log.get(committed.size());
+            committed.add(fact);
+            if (fact.entry.body() instanceof Batch batch) {
+                List<StoredEvent> events = streams.computeIfAbsent(
+                        List.of(batch.draft().tenant(), batch.draft().stream()), _ -> new ArrayList<>());
+                for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
+                    events.add(batch.stored(version, fact.entry.index()));
+                }
+            }
+            world.trace(() -> boot + " is first to commit " + fact);
+            world.tell(watcher -> watcher.committed(boot, fact));
+        }
+    }
+
+    private Roster founding(int shard) {
+        return Roster.founding(directory.genesis().voters(shard));
+    }
+}

@@ -1,0 +1,172 @@
+package dev.hawser.sim.world;
+
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A node's disk and bundle, which outlast its processes. A twin is a second machine with the same node id. */
+public final class Machine {
+    public final int node;
+    public final SimulatedDisk disk;
+    /** Machines that do not get what this one sends. */
+    final Set<Machine> unheardBy = new HashSet<>();
+    /** The key floors in the bundle, which an old disk does not take back. */
+    final Map<Integer, Long> knownFloors = new HashMap<>();
+    Signer signer;
+    boolean firstBoot;
+
+    private final World world;
+    private final String name;
+    private final ArrayDeque<Runnable> stalledWrites = new ArrayDeque<>();
+    private @Nullable Boot boot;
+    private @Nullable WatchedStore lastStore;
+    private int boots;
+    private boolean stalled;
+    private boolean rotten;
+    private boolean behind;
+
+    Machine(World world, Signer signer, boolean twin) {
+        this.world = world;
+        this.signer = signer;
+        node = signer.enrolment().node();
+        name = (twin ? "twin" : "n") + node;
+        disk = new SimulatedDisk(world.dice.nextLong());
+        firstBoot = !twin;
+        behind = twin;
+    }
+
+    /** The running process, or null. */
+    public @Nullable Boot boot() {
+        return boot;
+    }
+
+    public Signer signer() {
+        return signer;
+    }
+
+    /** Starts a process unless one is running. It returns null if the store refuses the disk. */
+    public @Nullable Boot start() {
+        if (boot == null) {
+            Boot next = new Boot(world, this, name + "#" + ++boots);
+            try {
+                next.start();
+                boot = next;
+                lastStore = next.store();
+                world.network.join(next);
+            } catch (IOException refusal) {
+                next.end();
+                world.trace(() -> next + " refuses to start: " + refusal.getMessage());
+                world.reach(Landmark.START_REFUSED, next);
+            }
+        }
+        return boot;
+    }
+
+    /** The process dies, its connections close, and what it wrote stays in the page cache. */
+    public void kill() {
+        stop("is killed", true);
+        disk.kill();
+    }
+
+    /** The process dies without a word to its peers, and unsynced writes may be lost. */
+    public void cutPower() {
+        stop("loses power", false);
+        disk.powerLoss();
+    }
+
+    private void stop(String how, boolean closesLinks) {
+        Boot dying = boot;
+        if (dying != null) {
+            world.trace(() -> dying + " " + how);
+            boot = null;
+            stalledWrites.clear();
+            dying.store().synced();
+            dying.end();
+            world.network.leave(dying, closesLinks);
+        }
+    }
+
+    public void wipe() {
+        restore(new SimulatedDisk(0));
+        rotten = false;
+    }
+
+    public void restore(SimulatedDisk backup) {
+        kill();
+        world.trace(() -> this + " gets " + (backup.names().isEmpty() ? "an empty" : "an old") + " disk");
+        disk.restore(backup);
+        markBehind();
+    }
+
+    /** Records that the disk may lack something which this node has promised. */
+    public void markBehind() {
+        lastStore = null;
+        behind = true;
+    }
+
+    /** Records that the disk's bytes have been tampered with. The damage may come to light at any later time. */
+    public void markRotten() {
+        rotten = true;
+    }
+
+    /** Records that every replica here is sure again. */
+    public void markCaughtUp() {
+        behind = false;
+    }
+
+    /** Whether the disk holds all that the node ever synced, or has made up for it: what a vouch asserts. */
+    public boolean isIntact() {
+        return !behind && !rotten;
+    }
+
+    public boolean isRotten() {
+        return rotten;
+    }
+
+    public boolean isFounded() {
+        return !firstBoot;
+    }
+
+    /** What the last process wrote, or null if the disk has been tampered with since. */
+    public @Nullable WatchedStore lastStore() {
+        return rotten ? null : lastStore;
+    }
+
+    /** While stalled, no write or sync finishes, and none fails. */
+    public void stallDisk(boolean stall) {
+        if (stall != stalled) {
+            world.trace(() -> this + (stall ? "'s disk stalls" : "'s disk moves again"));
+        }
+        stalled = stall;
+        while (!stall && !stalledWrites.isEmpty()) {
+            stalledWrites.removeFirst().run();
+        }
+    }
+
+    /** Returns false, and keeps {@code retry} for later, if the disk is stalled. */
+    boolean mayWrite(Runnable retry) {
+        return !stalled || !stalledWrites.add(retry);
+    }
+
+    /** Puts a key in the bundle, as a rotation or a re-enrolment does. */
+    public void install(Signer newer) {
+        if (newer.enrolment().rank() > signer.enrolment().rank()) {
+            world.trace(() -> this + " takes key " + Words.rank(newer.enrolment().rank()));
+            signer = newer;
+            if (boot != null) {
+                boot.useKey(newer);
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

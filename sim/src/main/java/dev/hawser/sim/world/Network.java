@@ -1,0 +1,287 @@
+package dev.hawser.sim.world;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Rejections;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The links between processes, as the transport keeps them, and all that can go wrong on the way. */
+public final class Network {
+    /** Decides the fate of single messages. */
+    public interface Filter {
+        /** Returns false to keep the message off the wire. */
+        boolean passes(Boot from, int to, Message message);
+    }
+
+    /** A frame that was once sent. */
+    public record Recording(Machine sender, Peer from, int to, byte[] bytes) {}
+
+    private static final int RECORDINGS = 128;
+    private static final int SILENT_PULSES = 20;
+
+    private final World world;
+    private final Dice dice;
+    private final List<Boot> running = new ArrayList<>();
+    private final List<Filter> filters = new ArrayList<>();
+    private final List<Recording> recordings = new ArrayList<>();
+    private final Map<Machine, Long> lag = new HashMap<>();
+    private final WireWriter encoder = new WireWriter();
+    private long framesSent;
+    private long changedAt;
+
+    Network(World world) {
+        this.world = world;
+        dice = world.dice;
+    }
+
+    /** The processes that are alive, paused ones included. */
+    public List<Boot> running() {
+        return running;
+    }
+
+    public boolean carries(Machine from, Machine to) {
+        return from.unheardBy.isEmpty() || !from.unheardBy.contains(to);
+    }
+
+    /** When a path was last cut or healed. */
+    public long changedAt() {
+        return changedAt;
+    }
+
+    /** Stops what one group sends to the other. */
+    public void silence(Collection<Machine> from, Collection<Machine> to) {
+        world.trace(() -> "nothing from " + from + " reaches " + to);
+        from.forEach(machine -> machine.unheardBy.addAll(to));
+        changedAt = world.scheduler.now();
+    }
+
+    public void partition(Collection<Machine> side, Collection<Machine> otherSide) {
+        silence(side, otherSide);
+        silence(otherSide, side);
+    }
+
+    public void heal() {
+        world.trace(() -> "the network heals");
+        world.machines().forEach(machine -> machine.unheardBy.clear());
+        changedAt = world.scheduler.now();
+    }
+
+    /** Adds up to this much delay to each frame from or to the machine. */
+    public void lag(Machine machine, long nanos) {
+        world.trace(() -> machine + " lags by " + nanos / MILLI + " ms");
+        lag.put(machine, nanos);
+    }
+
+    /** Returns what removes the filter. */
+    public Runnable filter(Filter filter) {
+        filters.add(filter);
+        return () -> filters.remove(filter);
+    }
+
+    /** Breaks each of the process's connections with the given odds. */
+    public void reset(Boot boot, int oneIn) {
+        for (Wire wire : List.copyOf(boot.wires.values())) {
+            if (dice.oneIn(oneIn)) {
+                disconnect(wire);
+            }
+        }
+    }
+
+    /** An even sample of all the frames so far. */
+    public List<Recording> recordings() {
+        return recordings;
+    }
+
+    /** Delivers an old frame again, to whichever process has the node's place now. */
+    public void replay(Recording recording) {
+        for (Boot boot : running) {
+            if (boot.node() == recording.to && !boot.isPaused() && carries(recording.sender, boot.machine)) {
+                deliver(recording.from, boot, recording.bytes);
+            }
+        }
+    }
+
+    /** Hands bytes to a node now, as if they had come over a link from that peer. */
+    public void deliver(Peer from, Boot to, byte[] bytes) {
+        Rejections rejections = to.engine().counters().rejections();
+        boolean retired = from.keyRank() < to.engine().directory().keyFloor(from.node());
+        long before = retired ? rejections.total(Rejection.RETIRED_KEY) : 0;
+        world.trace(() -> to + " gets a frame from n" + from.node() + ", #" + Arrays.hashCode(bytes) % 1000);
+        to.engine().receive(from, ByteBuffer.wrap(bytes));
+        long refused = retired ? rejections.total(Rejection.RETIRED_KEY) - before : 0;
+        world.tell(watcher -> watcher.received(to, from, refused));
+    }
+
+    public byte[] encode(Frame frame) {
+        frame.write(encoder.reset());
+        return encoder.toBytes();
+    }
+
+    void send(Boot from, int to, Frame frame) {
+        List<Message> passed = new ArrayList<>(frame.messages().size());
+        for (Message message : frame.messages()) {
+            world.tell(watcher -> watcher.sent(from, to, message));
+            if (filters.isEmpty() || List.copyOf(filters).stream().allMatch(each -> each.passes(from, to, message))) {
+                passed.add(message);
+            }
+        }
+        Wire wire = from.wires.get(to);
+        if (wire != null && !passed.isEmpty()) {
+            byte[] bytes = encode(new Frame(frame.cluster(), passed));
+            world.trace(() -> from + " -> " + wire.to + " #" + Arrays.hashCode(bytes) % 1000 + " "
+                    + passed.stream().map(Words::of).collect(Collectors.joining("; ")));
+            world.fingerprint(bytes);
+            record(new Recording(from.machine, wire.shown, to, bytes));
+            wire.send(bytes);
+        }
+    }
+
+    private void record(Recording recording) {
+        long slot = dice.nextLong(++framesSent);
+        if (recordings.size() < RECORDINGS) {
+            recordings.add(recording);
+        } else if (slot < RECORDINGS) {
+            recordings.set((int) slot, recording);
+        }
+    }
+
+    long delay(Boot from, Boot to) {
+        long extra = lag.isEmpty() ? 0 : lag.getOrDefault(from.machine, 0L) + lag.getOrDefault(to.machine, 0L);
+        return world.vary(world.shape.linkNanos()) + (extra == 0 ? 0 : dice.nextLong(extra));
+    }
+
+    void join(Boot boot) {
+        running.add(boot);
+        long period = world.shape.settings(boot.node()).pulseMillis() * MILLI;
+        boot.later(dice.nextLong(period), () -> beat(boot, period));
+    }
+
+    void leave(Boot boot, boolean closesLinks) {
+        running.remove(boot);
+        for (Wire wire : List.copyOf(boot.wires.values())) {
+            if (closesLinks) {
+                disconnect(wire);
+            } else {
+                wire.close(dice.oneIn(2));
+            }
+        }
+    }
+
+    /** A new key comes into use on new connections, which replace the old without a gap. */
+    void rekey(Boot boot) {
+        for (Wire wire : List.copyOf(boot.wires.values())) {
+            if (mayConnect(boot, wire.to)) {
+                connect(boot, wire.to);
+            } else {
+                disconnect(wire);
+            }
+        }
+    }
+
+    private void beat(Boot boot, long period) {
+        maintain(boot);
+        for (Wire wire : List.copyOf(boot.wires.values())) {
+            if (++wire.silentPulses > SILENT_PULSES) {
+                disconnect(wire);
+            } else {
+                wire.deliver();
+                pulse(wire);
+            }
+        }
+        boot.later(period, () -> beat(boot, period));
+    }
+
+    private void pulse(Wire wire) {
+        if (!carries(wire.from.machine, wire.to.machine) || wire.to.isPaused()) {
+            return;
+        }
+        byte[] pulse = wire.from.engine().liveness().pulse(wire.to.node());
+        wire.to.later(world.shape.linkNanos(), () -> {
+            Wire back = reverse(wire);
+            if (back != null) {
+                back.silentPulses = 0;
+                wire.to.engine().liveness().heard(wire.shown, ByteBuffer.wrap(pulse));
+            }
+        });
+    }
+
+    /** Closes the links that are no longer wanted or allowed, and dials those that are missing. */
+    void maintain(Boot boot) {
+        for (Boot other : running) {
+            Wire wire = boot.wires.get(other.node());
+            boolean wants = boot.wanted.contains(other.node());
+            if (wire == null) {
+                // A twin that holds the other end gives it up only now and then.
+                Wire rival = wants ? other.wires.get(boot.node()) : null;
+                boolean taken = rival != null && !rival.to.equals(boot) && rival.to.isAlive();
+                if (wants && mayConnect(boot, other) && (!taken || dice.oneIn(10))) {
+                    connect(boot, other);
+                }
+            } else if (wire.to.equals(other) && (refuses(other, wire.shown)
+                    || (!wants && !other.wanted.contains(boot.node()) && dice.oneIn(30)))) {
+                disconnect(wire);
+            }
+        }
+    }
+
+    private boolean mayConnect(Boot from, Boot to) {
+        return to.isAlive() && !to.isPaused() && carries(from.machine, to.machine) && carries(to.machine, from.machine)
+                && !refuses(to, new Peer(from.node(), from.machine.signer.enrolment().rank()))
+                && !refuses(from, new Peer(to.node(), to.machine.signer.enrolment().rank()));
+    }
+
+    private boolean refuses(Boot boot, Peer peer) {
+        return world.shape.guardedLinks() && peer.keyRank() < boot.machine.knownFloors.getOrDefault(peer.node(), 0L);
+    }
+
+    private void connect(Boot one, Boot other) {
+        world.trace(() -> one + " links to " + other);
+        List<Wire> wires = List.of(new Wire(world, one, other), new Wire(world, other, one));
+        for (Wire wire : wires) {
+            Wire old = wire.from.wires.get(wire.to.node());
+            if (old != null && old.to.equals(wire.to)) {
+                old.close(true);
+            } else if (old != null) {
+                disconnect(old);
+            }
+            wire.from.wires.put(wire.to.node(), wire);
+            wire.from.engine().linked(wire.to.node());
+        }
+        wires.forEach(this::pulse);
+    }
+
+    /** The sender's end closes now, and the other end when it is told, if it can be. */
+    private void disconnect(Wire wire) {
+        Wire back = reverse(wire);
+        hangUp(wire);
+        if (back != null && carries(wire.from.machine, wire.to.machine)) {
+            wire.to.later(world.shape.linkNanos(), () -> hangUp(back));
+        }
+    }
+
+    private void hangUp(Wire wire) {
+        if (wire.from.wires.remove(wire.to.node(), wire)) {
+            world.trace(() -> wire.from + " loses its link to " + wire.to);
+            wire.close(dice.oneIn(2));
+            wire.from.engine().liveness().lost(wire.to.node());
+        }
+    }
+
+    private static @Nullable Wire reverse(Wire wire) {
+        Wire back = wire.to.wires.get(wire.from.node());
+        return back != null && back.to.equals(wire.from) ? back : null;
+    }
+}

@@ -1,0 +1,230 @@
+package dev.hawser.sim.world;
+
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The real store, with a record beside it of what each replica has written and what a sync has covered. */
+public final class WatchedStore implements Store {
+    /** One replica's writes. */
+    public static final class Shadow {
+        public final List<History.Fact> log = new ArrayList<>();
+        /** How much of the log a crash must not take away. */
+        public int synced;
+        public int committed;
+        public Promise syncedPromise = Promise.BLANK;
+        private int cuts;
+    }
+
+    private record Flush(long ticket, List<Runnable> effects) {}
+
+    private final World world;
+    private final Boot boot;
+    private final Store store;
+    private final Map<Integer, SavedReplica> recovered;
+    private final Map<Integer, Shadow> shadows = new TreeMap<>();
+    private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+    private List<Runnable> unflushed = new ArrayList<>();
+
+    WatchedStore(World world, Boot boot, Store store) {
+        this.world = world;
+        this.boot = boot;
+        this.store = store;
+        recovered = store.takeRecovered();
+        recovered.forEach(this::recover);
+    }
+
+    private void recover(int shard, SavedReplica saved) {
+        Shadow shadow = shadow(shard);
+        Position last = saved.tail().isEmpty() ? saved.committed() : saved.tail().getLast().getLast();
+        for (History.Fact fact = world.history.fact(last.hash()); fact != null; fact = fact.before) {
+            fact.syncedBy.set(boot.node());
+            shadow.log.addFirst(fact);
+        }
+        if (shadow.log.size() != last.index()) {
+            throw new Violation("recovery", boot + " recovered " + Words.of(last) + ", which nobody wrote");
+        }
+        shadow.synced = shadow.log.size();
+        shadow.committed = (int) saved.committed().index();
+        shadow.syncedPromise = saved.promise();
+    }
+
+    /** By shard. */
+    public Map<Integer, Shadow> shadows() {
+        return shadows;
+    }
+
+    public Shadow shadow(int shard) {
+        return shadows.computeIfAbsent(shard, _ -> new Shadow());
+    }
+
+    /** Whether every write so far is durable. */
+    public boolean isIdle() {
+        synced();
+        return flushes.isEmpty() && unflushed.isEmpty() && store.backlogBytes() == 0;
+    }
+
+    @Override
+    public Map<Integer, SavedReplica> takeRecovered() {
+        return recovered;
+    }
+
+    @Override
+    public void append(Run run) {
+        world.tell(watcher -> watcher.storing(boot, run));
+        Shadow shadow = shadow(run.shard());
+        int kept = (int) run.first().index() - 1;
+        if (kept < shadow.log.size()) {
+            shadow.log.subList(kept, shadow.log.size()).clear();
+            shadow.synced = Math.min(shadow.synced, kept);
+            shadow.cuts++;
+            world.reach(Landmark.TRUNCATION, boot);
+        }
+        List<History.Fact> facts = run.entries().stream().map(entry -> world.history.stored(boot, entry, run.seal()))
+                .toList();
+        shadow.log.addAll(facts);
+        int cuts = shadow.cuts;
+        unflushed.add(() -> {
+            facts.forEach(fact -> fact.syncedBy.set(boot.node()));
+            shadow.synced = shadow.cuts == cuts ? kept + facts.size() : shadow.synced;
+        });
+        store.append(run);
+    }
+
+    @Override
+    public void save(int shard, Promise promise) {
+        Shadow shadow = shadow(shard);
+        unflushed.add(() -> shadow.syncedPromise = promise);
+        store.save(shard, promise);
+    }
+
+    @Override
+    public void commit(int shard, long index) {
+        Shadow shadow = shadow(shard);
+        world.history.commit(boot, shadow.log, (int) index);
+        shadow.committed = (int) index;
+        store.commit(shard, index);
+    }
+
+    @Override
+    public void drop(int shard) {
+        shadows.remove(shard);
+        world.reach(Landmark.REPLICA_DROPPED, boot);
+        store.drop(shard);
+    }
+
+    @Override
+    public boolean repair(Run run) {
+        boolean repaired = store.repair(run);
+        if (repaired) {
+            world.tell(watcher -> watcher.repaired(boot, run));
+            world.reach(Landmark.ENTRY_REPAIRED, boot);
+        }
+        return repaired;
+    }
+
+    @Override
+    public long flush() {
+        long ticket = store.flush();
+        if (!unflushed.isEmpty()) {
+            flushes.add(new Flush(ticket, unflushed));
+            unflushed = new ArrayList<>();
+        }
+        return ticket;
+    }
+
+    @Override
+    public long synced() {
+        long synced = store.synced();
+        while (!flushes.isEmpty() && flushes.getFirst().ticket <= synced) {
+            flushes.removeFirst().effects.forEach(Runnable::run);
+        }
+        return synced;
+    }
+
+    @Override
+    public void addNote(byte[] note) {
+        store.addNote(note);
+    }
+
+    @Override
+    public void tick() {
+        store.tick();
+    }
+
+    @Override
+    public @Nullable DamagedException pollDamage() {
+        return store.pollDamage();
+    }
+
+    @Override
+    public long backlogBytes() {
+        return store.backlogBytes();
+    }
+
+    @Override
+    public Health health() {
+        return store.health();
+    }
+
+    @Override
+    public String trouble() {
+        return store.trouble();
+    }
+
+    @Override
+    public @Nullable Slot slot(int shard, long index) {
+        return store.slot(shard, index);
+    }
+
+    @Override
+    public Head head(int shard, Id128 streamKey) {
+        return store.head(shard, streamKey);
+    }
+
+    @Override
+    public long findVersion(int shard, Id128 streamKey, long version) {
+        return store.findVersion(shard, streamKey, version);
+    }
+
+    @Override
+    public long findEvent(int shard, Id128 eventKey) {
+        return store.findEvent(shard, eventKey);
+    }
+
+    @Override
+    public @Nullable Entry entry(int shard, long index) {
+        return store.entry(shard, index);
+    }
+
+    @Override
+    public @Nullable Run run(int shard, long index) {
+        return store.run(shard, index);
+    }
+
+    @Override
+    public int noteCount() {
+        return store.noteCount();
+    }
+
+    @Override
+    public byte @Nullable [] note(int number) {
+        return store.note(number);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

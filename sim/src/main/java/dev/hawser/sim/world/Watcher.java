@@ -1,0 +1,44 @@
+package dev.hawser.sim.world;
+
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Message;
+
+/** Sees what happens in a simulation, as it happens. */
+public interface Watcher {
+    /** The store has been recovered, and the engine is about to start. */
+    default void opened(Boot boot, WatchedStore store) {}
+
+    /** The engine has finished a turn. */
+    default void stepped(Boot boot) {}
+
+    default void sent(Boot from, int to, Message message) {}
+
+    /** A frame from the peer has just been through the gate, which counted {@code refusedAsRetired} refusals. */
+    default void received(Boot boot, Peer from, long refusedAsRetired) {}
+
+    /** An entry exists for the first time. */
+    default void made(History.Fact fact) {}
+
+    /** A replica is about to store a run. */
+    default void storing(Boot boot, Run run) {}
+
+    /** A replica has replaced a damaged run with a peer's copy. */
+    default void repaired(Boot boot, Run run) {}
+
+    /** A replica holds the entry to be committed. The history does not include it yet if this is the first. */
+    default void committing(Boot boot, History.Fact fact) {}
+
+    /** The entry has joined the history's committed log; {@code boot} was the first to commit it or a later one. */
+    default void committed(Boot boot, History.Fact fact) {}
+
+    default void asked(Call call) {}
+
+    default void answered(Call call, Reply reply) {}
+
+    default void reached(Landmark landmark, Boot boot) {}
+
+    /** Faults have ended and the cluster has converged. */
+    default void finished() {}
+}

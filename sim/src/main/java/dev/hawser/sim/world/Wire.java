@@ -1,0 +1,73 @@
+package dev.hawser.sim.world;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.protocol.gate.Peer;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** One direction of one connection. Frames keep their order, and wait while the path or the reader is stuck. */
+final class Wire {
+    private record InFlight(long arrivesAt, byte[] bytes) {}
+
+    final Boot from;
+    final Boot to;
+    /** What the sender's certificate said when the connection was made. */
+    final Peer shown;
+    int silentPulses;
+
+    private final World world;
+    private final ArrayDeque<InFlight> frames = new ArrayDeque<>();
+    private boolean overflowed;
+    private boolean roomAwaited;
+
+    Wire(World world, Boot from, Boot to) {
+        this.world = world;
+        this.from = from;
+        this.to = to;
+        shown = new Peer(from.node(), from.machine.signer.enrolment().rank());
+    }
+
+    boolean hasRoom() {
+        boolean room = frames.size() < world.shape.roomFrames();
+        roomAwaited |= !room;
+        return room;
+    }
+
+    void send(byte[] bytes) {
+        if (frames.size() >= 16 * world.shape.roomFrames()) {
+            overflowed = true;
+            return;
+        }
+        long delay = world.network.delay(from, to);
+        frames.add(new InFlight(world.scheduler.now() + delay, bytes));
+        world.scheduler.after(delay, this::deliver);
+    }
+
+    void deliver() {
+        while (!frames.isEmpty() && frames.getFirst().arrivesAt <= world.scheduler.now() && to.isAlive()
+                && !to.isPaused() && world.network.carries(from.machine, to.machine) && !to.engine().backlogged()) {
+            world.network.deliver(shown, to, frames.removeFirst().bytes);
+        }
+        if ((roomAwaited || overflowed) && frames.size() < world.shape.roomFrames()) {
+            boolean lostFrames = overflowed;
+            roomAwaited = false;
+            overflowed = false;
+            from.later(0, lostFrames ? () -> from.engine().linked(to.node()) : from::wake);
+        }
+    }
+
+    /** Loses the frames in flight, or lets them arrive late, after those of the next connection. */
+    void close(boolean linger) {
+        List<InFlight> stragglers = linger ? List.copyOf(frames) : List.of();
+        frames.clear();
+        if (!stragglers.isEmpty()) {
+            to.later(world.dice.spread(MILLI, 2 * SECOND), () -> {
+                if (world.network.carries(from.machine, to.machine)) {
+                    stragglers.forEach(frame -> world.network.deliver(shown, to, frame.bytes));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.hawser.sim.world;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Topology;
+import dev.hawser.protocol.crypto.Hash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** A whole cluster on one thread. The same seed and the same calls give the same run, byte for byte. */
+public final class World {
+    public final Scheduler scheduler = new Scheduler();
+    public final Dice dice;
+    public final Shape shape;
+    public final Keys keys;
+    public final Network network;
+    public final History history;
+
+    private final @Nullable Consumer<String> tracer;
+    private final List<Machine> machines = new ArrayList<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private final long[] landmarks = new long[Landmark.values().length];
+    private final CRC32 frames = new CRC32();
+
+    /** Makes the founding machines, and starts none. {@code tracer} takes a line for all that happens. */
+    public World(Dice dice, Shape shape, @Nullable Consumer<String> tracer) {
+        this.dice = dice;
+        this.shape = shape;
+        this.tracer = tracer;
+        keys = new Keys(shape, dice);
+        history = new History(this, keys.genesis());
+        network = new Network(this);
+        for (int node = 1; node <= shape.nodes(); node++) {
+            addMachine(node, KeyRank.of(0, 1));
+        }
+    }
+
+    public Hash cluster() {
+        return keys.genesis().cluster();
+    }
+
+    public List<Machine> machines() {
+        return machines;
+    }
+
+    /** The node's first machine that is still in the world. */
+    public Machine machine(int node) {
+        return machines.stream().filter(machine -> machine.node == node).findFirst().orElseThrow();
+    }
+
+    public Machine addMachine(int node, long keyRank) {
+        machines.add(new Machine(this, keys.signer(node, keyRank), false));
+        return machines.getLast();
+    }
+
+    /** Copies a machine's bundle to another, which has an empty disk. */
+    public Machine addTwin(Machine original) {
+        Machine twin = new Machine(this, original.signer, true);
+        twin.knownFloors.putAll(original.knownFloors);
+        original.markBehind();
+        machines.add(twin);
+        return twin;
+    }
+
+    public void scrap(Machine machine) {
+        machine.kill();
+        machines.remove(machine);
+    }
+
+    public void watch(Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    public void tell(Consumer<Watcher> news) {
+        for (int i = 0; i < watchers.size(); i++) {
+            news.accept(watchers.get(i));
+        }
+    }
+
+    /** Sends a client's request. There is no reply if the process dies first. */
+    public Call call(Boot boot, Request request, Consumer<Reply> then) {
+        Call call = new Call(this, boot, request);
+        trace(() -> "client: " + call);
+        tell(watcher -> watcher.asked(call));
+        boot.later(vary(shape.linkNanos()), () -> boot.engine().handle(request, reply -> {
+            trace(() -> "client: " + call + " gives " + Words.of(reply));
+            call.answer(reply);
+            tell(watcher -> watcher.answered(call, reply));
+            scheduler.after(shape.linkNanos(), () -> then.accept(reply));
+        }));
+        return call;
+    }
+
+    /** About the usual time, and once in a while many times more. */
+    public long vary(long usualNanos) {
+        return dice.nextLong(usualNanos / 2, dice.oneIn(64) ? 10 * usualNanos : 2 * usualNanos);
+    }
+
+    public void reach(Landmark landmark, Boot boot) {
+        landmarks[landmark.ordinal()]++;
+        trace(() -> boot + " reaches " + landmark);
+        tell(watcher -> watcher.reached(landmark, boot));
+    }
+
+    public long timesReached(Landmark landmark) {
+        return landmarks[landmark.ordinal()];
+    }
+
+    public void trace(Supplier<String> line) {
+        if (tracer != null) {
+            tracer.accept(String.format(Locale.ROOT, "%10.6f %s", scheduler.now() / 1e9, line.get()));
+        }
+    }
+
+    void fingerprint(byte[] frame) {
+        frames.update(frame);
+    }
+
+    /** Differs between two runs if any frame or the number of events does. */
+    public long fingerprint() {
+        return scheduler.events() << 32 ^ frames.getValue();
+    }
+
+    /** The state of every node and replica, one to a line. */
+    public String describe() {
+        StringBuilder text = new StringBuilder();
+        Topology topology = history.directory().topology();
+        topology.shards().forEach(shard -> text.append("  s" + shard + " settled " + topology.placement(shard).settled()
+                + " of " + topology.placement(shard).generations().stream().map(each -> each.voters()).toList()
+                + ", committed " + history.log(shard).size() + "\n"));
+        for (Machine machine : machines) {
+            Boot boot = machine.boot();
+            text.append("  " + (boot == null ? machine + " down" : boot) + (machine.isIntact() ? "" : " (disk lost)")
+                    + " key " + Words.rank(machine.signer.enrolment().rank()) + " floor "
+                    + Words.rank(history.directory().keyFloor(machine.node)));
+            if (boot != null) {
+                text.append(" directory " + boot.engine().directory().version() + " links " + boot.wires.keySet() + " "
+                        + boot.store().trouble());
+                topology.shards().forEach(shard -> {
+                    Replica replica = boot.engine().replica(shard);
+                    text.append(replica == null ? "" : "\n    s" + shard + " " + Words.of(replica));
+                });
+            }
+            text.append('\n');
+        }
+        return text.toString();
+    }
+}

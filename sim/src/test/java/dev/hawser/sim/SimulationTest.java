@@ -1,0 +1,50 @@
+package dev.hawser.sim;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.sim.world.Landmark;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int SEEDS = 120;
+
+    @Test
+    void aFixedSetOfSeedsKeepsEveryPromiseAndReachesEveryRarePath() {
+        List<Simulation.Result> results = IntStream.rangeClosed(1, SEEDS).parallel()
+                .mapToObj(seed -> Simulation.run(seed, null)).toList();
+        Set<Landmark> missed = EnumSet.allOf(Landmark.class);
+        for (Simulation.Result result : results) {
+            if (result.failure() != null) {
+                throw new AssertionError("replay it with sim/run --trace " + result.seed(), result.failure());
+            }
+            missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
+        }
+        // Too rare to count on in so few seeds. KnownFaultsTest and DraftTracesTest reach each on purpose.
+        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
+        assertEquals(Set.of(), missed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 17, 42})
+    void aSeedReplaysExactlyOnAnyThreadWithOrWithoutATrace(long seed) {
+        List<String> first = new ArrayList<>();
+        List<String> second = new ArrayList<>();
+        Simulation.Result traced = Simulation.run(seed, first::add);
+        CompletableFuture.runAsync(() -> Simulation.run(seed, second::add)).join();
+
+        assertTrue(first.size() > 100, "the trace says what happened");
+        assertEquals(first, second);
+        assertEquals(traced.fingerprint(), Simulation.run(seed, null).fingerprint());
+        assertNotEquals(traced.fingerprint(), Simulation.run(seed + 1, null).fingerprint());
+    }
+}
