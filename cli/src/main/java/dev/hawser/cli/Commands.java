@@ -34,6 +34,9 @@ import dev.hawser.cli.events.ReadCommand;
 import dev.hawser.cli.proofs.ExportCommand;
 import dev.hawser.cli.proofs.ReceiptCommand;
 import dev.hawser.cli.proofs.VerifyCommand;
+import dev.hawser.cli.torture.TortureCheckCommand;
+import dev.hawser.cli.torture.TortureCommand;
+import dev.hawser.cli.torture.TortureLoadCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +107,9 @@ final class Commands {
         routes.add(new Route("bench merge", MergeCommand.class));
 
         // Faults
+        routes.add(new Route("torture", TortureCommand.class));
+        routes.add(new Route("torture load", TortureLoadCommand.class));
+        routes.add(new Route("torture check", TortureCheckCommand.class));
         return routes;
     }
 }

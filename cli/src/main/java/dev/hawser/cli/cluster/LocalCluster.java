@@ -49,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path dir;
     private final Map<Integer, List<String>> jvmOptions = new ConcurrentHashMap<>();
+    private final Map<Integer, Map<String, String>> environments = new ConcurrentHashMap<>();
     private volatile List<LocalNode> nodes = List.of();
     private volatile int nodesPerProcess;
 
@@ -143,6 +144,11 @@ public final class LocalCluster implements AutoCloseable {
         jvmOptions.put(id, List.copyOf(options));
     }
 
+    /** Adds variables to the node's later starts by this object. */
+    public void setEnvironment(int id, Map<String, String> variables) {
+        environments.put(id, Map.copyOf(variables));
+    }
+
     void setNodesPerProcess(int count) throws IOException {
         nodesPerProcess = count;
         rescan();
@@ -177,7 +183,8 @@ public final class LocalCluster implements AutoCloseable {
         }
         if (stopped.contains(node(id))) {
             NodeProcess.start(NodeJvm.onThisMachine(nodes.size(), nodesPerProcess)
-                    .command(jvmOptions.getOrDefault(id, List.of())), stopped);
+                    .command(jvmOptions.getOrDefault(id, List.of())), environments.getOrDefault(id, Map.of()),
+                    stopped);
         }
     }
 

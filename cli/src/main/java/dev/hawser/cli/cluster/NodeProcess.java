@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Starts and ends the process of one or more local nodes. */
@@ -22,7 +23,8 @@ final class NodeProcess {
     private NodeProcess() {}
 
     /** Returns once the nodes listen; throws with the process's own error if it ends first. */
-    static void start(List<String> jvm, List<LocalNode> nodes) throws IOException, InterruptedException {
+    static void start(List<String> jvm, Map<String, String> environment, List<LocalNode> nodes)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(jvm);
         command.addAll(List.of("node", "run"));
         nodes.forEach(node -> command.addAll(List.of("--config", node.config().toString())));
@@ -33,6 +35,7 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(log)).redirectErrorStream(true);
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        builder.environment().putAll(environment);
         Process process = builder.start();
         boolean listening = false;
         try {

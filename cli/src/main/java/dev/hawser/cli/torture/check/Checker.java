@@ -59,6 +59,7 @@ public final class Checker {
                     violations.add(Rule.BAD_RECEIPT, receipt);
                 }
             }
+            case Line.LateSeal seal -> violations.add(Rule.RETIRED_KEY, seal);
             case Line.Stuck stuck -> violations.add(Rule.STUCK, stuck.what());
             default -> {
             }

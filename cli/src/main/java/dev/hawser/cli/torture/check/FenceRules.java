@@ -2,6 +2,7 @@ package dev.hawser.cli.torture.check;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.torture.history.Call;
+import dev.hawser.cli.torture.history.Item;
 import dev.hawser.cli.torture.history.Line;
 import java.util.List;
 
@@ -18,13 +19,16 @@ final class FenceRules {
     void check(StreamLog log) {
         for (Line.Append append : log.appends) {
             Call call = append.call();
-            if (call.ok() || call.failedWith(ErrorCode.VERSION_CONFLICT) || call.failedWith(ErrorCode.ID_CONFLICT)) {
-                needsMajority(call, append);
+            if (call.failedWith(ErrorCode.VERSION_CONFLICT)) {
+                needsMajority(call, call.start(), append);
+            } else if (call.ok()) {
+                // An earlier attempt may have reached a majority before the fence, and what it won stays true.
+                needsMajority(call, firstSent(log, append.items().getFirst()), append);
             }
         }
         for (Line.Read read : log.reads) {
             if (read.call().ok() && read.query().token() == null) {
-                needsMajority(read.call(), read);
+                needsMajority(read.call(), read.call().start(), read);
             }
         }
         for (Line.Fence fence : fences) {
@@ -34,9 +38,9 @@ final class FenceRules {
         }
     }
 
-    private void needsMajority(Call call, Line line) {
+    private void needsMajority(Call call, long firstSent, Line line) {
         for (Line.Fence fence : fences) {
-            if (behind(fence, call)) {
+            if (firstSent > fence.start() && behind(fence, call)) {
                 violations.add(
                         fence.kind() == Line.Fence.Kind.MINORITY ? Rule.MINORITY_ANSWERED : Rule.REMOVED_ANSWERED,
                         fence, line);
@@ -56,8 +60,12 @@ final class FenceRules {
 
     private void needsSync(Line.Fence fence, StreamLog.Slot slot, StreamLog log) {
         if (slot.witness.end() > fence.start() && slot.witness.end() < fence.end()
-                && log.attemptsWith(slot.item.id()).stream().allMatch(sent -> sent.call().start() > fence.start())) {
+                && firstSent(log, slot.item) > fence.start()) {
             violations.add(Rule.UNSYNCED, log.name, slot.item, slot.witness, fence);
         }
+    }
+
+    private static long firstSent(StreamLog log, Item item) {
+        return log.attemptsWith(item.id()).stream().mapToLong(sent -> sent.call().start()).min().orElse(0);
     }
 }

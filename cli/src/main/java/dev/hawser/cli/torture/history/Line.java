@@ -83,6 +83,9 @@ public sealed interface Line {
     /** The hash that one replica's chain has at a committed index. */
     record Chain(int node, int shard, long index, String hash) implements Line {}
 
+    /** A committed entry in one replica's log whose key that log had already retired. */
+    record LateSeal(int node, int shard, long index, int signer, long rank, long floor) implements Line {}
+
     /** Something that a healed cluster must do, and did not do in time; or a node that ended by itself. */
     record Stuck(long at, String what) implements Line {}
 }

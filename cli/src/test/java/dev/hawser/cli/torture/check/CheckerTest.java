@@ -141,6 +141,7 @@ class CheckerTest {
             bad("chains differ", Rule.REPLICA_DIFFERS, new Line.Chain(1, 0, 9, "aa"), new Line.Chain(2, 0, 9, "bb")),
             bad("a removed node acknowledges", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
                     acked(10, "a", 1)),
+            bad("a retired key seals", Rule.RETIRED_KEY, new Line.LateSeal(1, 0, 9, 2, 1, 2)),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
 
     @TestFactory

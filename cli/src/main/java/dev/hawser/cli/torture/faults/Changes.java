@@ -1,0 +1,84 @@
+package dev.hawser.cli.torture.faults;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.torture.history.Line;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.transport.Addresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** Planned changes, made with the operator's own commands. */
+final class Changes {
+    private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(2);
+
+    private Changes() {}
+
+    static void rotate(Step step) throws InterruptedException {
+        if (step.random.nextBoolean()) {
+            step.operate("keys", "rotate", "--all");
+        } else {
+            step.operate("keys", "rotate", "--node", step.victims(1).getFirst().toString());
+        }
+    }
+
+    static void revoke(Step step) throws IOException, InterruptedException {
+        // The profile is read anew, because a rotation of the authority rewrites it.
+        try (Admin admin = Admin.connect(step.rig.cluster.adminProfile())) {
+            step.workload.revokeACredential(admin);
+        }
+    }
+
+    static void move(Step step) throws InterruptedException {
+        int shards = step.rig.shards();
+        step.operate("shards", "move", "--count", String.valueOf(1 + step.random.nextInt(Math.min(shards, 300))),
+                "--first", String.valueOf(step.random.nextInt(shards)));
+    }
+
+    static void drain(Step step) throws InterruptedException {
+        String node = step.victims(1).getFirst().toString();
+        step.operate("node", "drain", node);
+        step.operate("node", "restore", node);
+        step.operate("shards", "rebalance");
+    }
+
+    static void add(Step step) throws IOException, InterruptedException {
+        step.rig.buryRemoved();
+        NodeSpec node = step.rig.advertised(step.rig.nextNode());
+        InetSocketAddress peer = Addresses.parse(node.peer());
+        step.operate("node", "add", "--host", peer.getHostString(), "--port", String.valueOf(peer.getPort()), "--zone",
+                node.zone(), "--out", step.rig.bundleOf(node.id()).toString());
+        step.rig.startAdded(node.id());
+        step.aimAtEveryone();
+        step.operate("shards", "rebalance");
+    }
+
+    /** The node is left running, and clients go on asking it. */
+    static void remove(Step step) throws InterruptedException {
+        int node = step.busiestLeader();
+        step.operate("node", "remove", String.valueOf(node));
+        step.recorder.add(new Line.Fence(Line.Fence.Kind.REMOVED, step.recorder.now(), Long.MAX_VALUE, Set.of(node)));
+        step.rig.removed(node);
+    }
+
+    /** Keeps a node away until its replicas have been rebuilt elsewhere, and then brings it back. */
+    static void repair(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = step.victims(1);
+        int node = nodes.getFirst();
+        ProcessFaults.crash(step, nodes);
+        long start = System.nanoTime();
+        while (!step.admin.directory().topology().hostedShards(node).isEmpty()) {
+            if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
+                throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
+            }
+            Thread.sleep(250);
+        }
+        step.note("rebuilt after " + (System.nanoTime() - start) / 1_000_000 + " ms");
+        ProcessFaults.restart(step, nodes);
+        step.operate("node", "restore", String.valueOf(node));
+        step.operate("shards", "rebalance");
+    }
+}

@@ -1,0 +1,144 @@
+package dev.hawser.cli.torture.faults;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.torture.history.Line;
+import dev.hawser.cli.torture.history.Recorder;
+import dev.hawser.cli.torture.load.Caller;
+import dev.hawser.cli.torture.load.Workload;
+import dev.hawser.cli.torture.rig.Health;
+import dev.hawser.cli.torture.rig.Rig;
+import dev.hawser.node.admin.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Causes faults one step at a time, and after each step requires the cluster to become whole again. */
+public final class Nemesis {
+    public record Stage(Rig rig, Admin admin, Caller caller, Workload workload, Recorder recorder) {}
+
+    record Named(String name, FaultKind.Action action) {
+        static Named of(FaultKind kind) {
+            return new Named(kind.toString(), kind.action());
+        }
+    }
+
+    interface Task {
+        void run() throws IOException, InterruptedException;
+    }
+
+    public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    private static final Duration CALM = Duration.ofMillis(400);
+
+    private final Stage stage;
+    private final Rig rig;
+    private final SplittableRandom random;
+    private final Consumer<String> log;
+    private final Disks disks = new Disks();
+    private final long began;
+
+    public Nemesis(Stage stage, SplittableRandom random, Consumer<String> log) {
+        this.stage = stage;
+        this.rig = stage.rig();
+        this.random = random;
+        this.log = log;
+        began = stage.recorder().now();
+    }
+
+    /** Deals the kinds like cards, so that each comes up before any comes twice. Some get a second fault on top. */
+    public void runRandom(List<FaultKind> kinds, Duration length) throws InterruptedException {
+        int size = rig.members().size();
+        List<FaultKind> deck = new ArrayList<>();
+        while (stage.recorder().now() - began < length.toNanos() / 1000) {
+            if (deck.isEmpty()) {
+                deck.addAll(kinds);
+                Collections.shuffle(deck, random);
+                Thread.sleep(CALM);
+            }
+            FaultKind first = deck.removeLast();
+            FaultKind second = kinds.get(random.nextInt(kinds.size()));
+            List<FaultKind> step = random.nextInt(5) < 3 && first.mixesWith(second)
+                    ? List.of(first, second)
+                    : List.of(first);
+            // Adding and removing take turns, so the cluster keeps its size.
+            boolean atSize = rig.members().size() <= size && rig.hasSparePorts();
+            if (!step.stream().allMatch(kind -> kind.possibleOn(rig)) || (first == FaultKind.ADD && !atSize)) {
+                continue;
+            }
+            if ((step.contains(FaultKind.REMOVE) && atSize && !take(List.of(Named.of(FaultKind.ADD))))
+                    || !take(step.stream().map(Named::of).toList())) {
+                return;
+            }
+        }
+    }
+
+    public void run(Scenario scenario) throws InterruptedException {
+        Thread.sleep(CALM.multipliedBy(10));
+        for (List<Named> step : scenario.steps(rig.members())) {
+            if (!take(step)) {
+                return;
+            }
+        }
+        Thread.sleep(CALM.multipliedBy(10));
+    }
+
+    /** Returns false if the cluster did not recover, since further faults could then exceed what is promised. */
+    private boolean take(List<Named> faults) throws InterruptedException {
+        Recorder recorder = stage.recorder();
+        ClusterStatus before = stage.admin().status();
+        List<Step> steps = faults.stream()
+                .map(_ -> new Step(stage, disks, before, faults.size() == 1, random.split())).toList();
+        long start = recorder.now();
+        long end = start;
+        String wrong;
+        try {
+            together(
+                    IntStream.range(0, faults.size()).<Task>mapToObj(i -> () -> faults.get(i).action().on(steps.get(i)))
+                            .toList());
+            end = recorder.now();
+            wrong = Health.await(stage.admin(), RECOVERY_LIMIT);
+        } catch (IOException | CliException e) {
+            wrong = e.getMessage();
+        }
+        String detail = IntStream.range(0, faults.size())
+                .mapToObj(i -> faults.get(i).name() + " " + steps.get(i).notes())
+                .collect(Collectors.joining(" + "));
+        recorder.add(new Line.Fault(start, end, faults.stream().map(Named::name).toList(), detail));
+        log.accept("%6.1f s  %s; %s".formatted((start - began) / 1e6, detail,
+                wrong == null ? "whole " + (recorder.now() - end) / 1000 + " ms later" : "NO RECOVERY"));
+        if (wrong != null) {
+            recorder.stuck("after " + detail + ": " + wrong);
+            return false;
+        }
+        Thread.sleep(CALM);
+        return true;
+    }
+
+    /** Finishes every task before it reports the first failure. */
+    static void together(List<Task> tasks) throws IOException, InterruptedException {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Future<?> done : threads.invokeAll(tasks.stream().<Callable<Task>>map(task -> () -> {
+                task.run();
+                return task;
+            }).toList())) {
+                done.get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException unchecked) {
+                throw unchecked;
+            }
+            throw new IOException(e.getCause());
+        }
+    }
+}

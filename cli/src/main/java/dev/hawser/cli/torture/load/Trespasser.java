@@ -1,0 +1,108 @@
+package dev.hawser.cli.torture.load;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Request;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.torture.history.Call.Via;
+import dev.hawser.cli.torture.history.Line;
+import dev.hawser.cli.torture.history.Line.Trespass;
+import dev.hawser.client.Events;
+import dev.hawser.directory.Access;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeEntry;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A tenant of the workload who asks for what is not theirs. */
+final class Trespasser {
+    private static final List<Trespass> KINDS = List.of(Trespass.values());
+    private static final List<String> REQUESTS = List.of("append", "read", "feed", "locate");
+
+    private final Caller caller;
+    private final Tenants tenants;
+    /** The stream that the read-only and the revoked keys are for. */
+    private final Account lent;
+    private final Admin.NewCredential readOnly;
+    private final List<Admin.NewCredential> revoked = new CopyOnWriteArrayList<>();
+
+    Trespasser(Caller caller, Tenants tenants, Admin admin) throws InterruptedException {
+        this.caller = caller;
+        this.tenants = tenants;
+        lent = tenants.of(0).getFirst();
+        readOnly = admin.createCredential(Access.READ, List.of(lent.stream.tenant()), "torture");
+    }
+
+    /** Makes a credential, uses it on the open connections, and revokes it. */
+    void revokeOne(Admin admin) throws InterruptedException {
+        Admin.NewCredential doomed = admin.createCredential(Access.READ_WRITE, List.of(lent.stream.tenant()),
+                "torture");
+        List<NodeEntry> nodes = admin.directory().topology().nodes();
+        for (NodeEntry node : nodes) {
+            if (!node.removed() && caller.knows(node.id())) {
+                caller.read(Via.DIRECT, node.id(),
+                        new Request.Read(doomed.key(), lent.stream.tenant(), lent.stream.name(), 0, 1, true,
+                                lent.token()));
+            }
+        }
+        Set<Integer> unconfirmed = new TreeSet<>(admin.awaitSpread(
+                admin.order(List.of(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id()))))));
+        nodes.stream().filter(NodeEntry::removed).forEach(node -> unconfirmed.add(node.id()));
+        caller.recorder
+                .add(new Line.Revoked(caller.recorder.source(), caller.recorder.now(), doomed.id(), unconfirmed));
+        revoked.add(doomed);
+    }
+
+    void run(SplittableRandom random) throws InterruptedException {
+        Account own = tenants.draw(random);
+        Account other = tenants.draw(random);
+        String ownToken = own.token();
+        if (own.key.equals(other.key) || ownToken == null || other.token() == null || revoked.isEmpty()) {
+            return;
+        }
+        Trespass kind = KINDS.get(random.nextInt(KINDS.size()));
+        String verb = REQUESTS.get(random.nextInt(REQUESTS.size()));
+        Admin.NewCredential gone = revoked.get(random.nextInt(revoked.size()));
+        String tenant = switch (kind) {
+            case OTHER_TENANT -> other.stream.tenant();
+            case GUESSED_TENANT -> "guess-" + random.nextInt(1000);
+            case READ_ONLY_KEY, REVOKED_KEY -> lent.stream.tenant();
+            default -> own.stream.tenant();
+        };
+        Request request = switch (kind) {
+            case OTHER_TENANT, GUESSED_TENANT -> request(verb, own.key, tenant, other);
+            case ALL_TENANTS -> new Request.Feed(own.key, null, null, other.shard, 0, 1, 0);
+            case OTHER_TENANTS_TOKEN -> own.read(0, 1, true, other.token());
+            case EDITED_TOKEN -> own.read(0, 1, true, edited(ownToken, random));
+            case READ_ONLY_KEY -> request("append", readOnly.key(), tenant, lent);
+            // Finding a tenant is left out: it reads no shard, so a node on an old disk may answer from what it has.
+            case REVOKED_KEY -> request(verb.equals("locate") ? "read" : verb, gone.key(), tenant, lent);
+        };
+        // Over HTTP a revoked key may be passed on to a node that has not heard.
+        boolean overHttp = (request instanceof Request.Append || request instanceof Request.Read)
+                && kind != Trespass.REVOKED_KEY && random.nextInt(4) == 0;
+        Caller.Answer answer = caller.ask(overHttp ? Via.HTTP : Via.DIRECT, caller.anyNode(random), request);
+        caller.recorder.add(new Line.Probe(answer.call(), kind,
+                request.getClass().getSimpleName().toLowerCase(Locale.ROOT), tenant,
+                kind == Trespass.REVOKED_KEY ? gone.id() : ""));
+    }
+
+    private static Request request(String verb, String key, String tenant, Account at) {
+        return switch (verb) {
+            case "append" -> new Request.Append(key, tenant, at.stream.name(), Request.Append.ANY_VERSION,
+                    List.of(Event.json(Events.newId(), "Trespassed", "0")));
+            case "read" -> new Request.Read(key, tenant, at.stream.name(), 0, 1, true, at.token());
+            case "feed" -> new Request.Feed(key, tenant, null, at.shard, 0, 1, 0);
+            default -> new Request.Locate(key, tenant);
+        };
+    }
+
+    private static String edited(String token, SplittableRandom random) {
+        int at = random.nextInt(token.length());
+        return token.substring(0, at) + (token.charAt(at) == 'A' ? 'B' : 'A') + token.substring(at + 1);
+    }
+}

@@ -1,0 +1,126 @@
+package dev.hawser.cli.torture.load;
+
+import dev.hawser.api.Event;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.directory.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The recorded load: it keeps its rate whatever the cluster does, until it is stopped and audited. */
+public final class Workload implements AutoCloseable {
+    private static final int MOST_JOBS = 20_000;
+    private static final int AUDITS_AT_ONCE = 64;
+    private static final int JOBS_PER_TRESPASS = 20;
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private final Caller caller;
+    private final Tenants tenants;
+    private final Jobs jobs;
+    private final Trespasser trespasser;
+    private final List<FeedReader> readers;
+    private final Semaphore room = new Semaphore(MOST_JOBS);
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean stopped;
+
+    /** With a {@code sharedName}, load processes that give the same name write to the same streams. */
+    public Workload(Caller caller, Admin admin, @Nullable String sharedName) throws InterruptedException {
+        this.caller = caller;
+        String name = Objects.requireNonNullElse(sharedName, Integer.toString(caller.recorder.source(), 36));
+        tenants = new Tenants(admin, "torture-" + name, sharedName != null, caller.recorder);
+        jobs = new Jobs(caller);
+        trespasser = new Trespasser(caller, tenants, admin);
+        trespasser.revokeOne(admin);
+        readers = List.of(new FeedReader(caller, tenants.of(0), true), new FeedReader(caller, tenants.of(1), false),
+                new FeedReader(caller, tenants.of(2), false), new FeedReader(caller, tenants.of(3), true));
+    }
+
+    /** {@code rate} is in new appends a second; repeats, reads and trespasses come on top. */
+    public void start(int rate, SplittableRandom random) {
+        readers.forEach(reader -> threads.add(spawn(reader::run)));
+        // One permit stays with the pacer, so that stopping waits for it too.
+        room.acquireUninterruptibly();
+        Thread.ofPlatform().daemon().name("torture-pacer").start(() -> {
+            for (long due = System.nanoTime(); !stopped; due += (long) (random.nextExponential() * 1e9 / rate)) {
+                LockSupport.parkNanos(due - System.nanoTime());
+                SplittableRandom own = random.split();
+                if (room.tryAcquire()) {
+                    spawn(() -> job(own), room);
+                }
+            }
+            room.release();
+        });
+    }
+
+    private void job(SplittableRandom random) throws InterruptedException {
+        jobs.run(tenants.draw(random), random);
+        if (random.nextInt(JOBS_PER_TRESPASS) == 0) {
+            trespasser.run(random);
+        }
+    }
+
+    public void revokeACredential(Admin admin) throws InterruptedException {
+        trespasser.revokeOne(admin);
+    }
+
+    /** Ends the load, and waits for every answer. */
+    public void stop() throws InterruptedException {
+        stopped = true;
+        room.acquire(MOST_JOBS);
+        room.release(MOST_JOBS);
+    }
+
+    public void audit(Topology topology, Duration patience) throws InterruptedException {
+        FinalAudit audit = new FinalAudit(caller, patience);
+        SplittableRandom random = new SplittableRandom(0);
+        Semaphore turns = new Semaphore(AUDITS_AT_ONCE);
+        for (Account account : tenants.all()) {
+            List<Event> last = jobs.events(random);
+            turns.acquire();
+            spawn(() -> audit.check(account, last, topology.placement(account.shard).current()), turns);
+        }
+        turns.acquire(AUDITS_AT_ONCE);
+        for (FeedReader reader : readers) {
+            reader.drain(patience);
+        }
+        close();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    private void spawn(Task task, Semaphore held) {
+        Thread.startVirtualThread(() -> {
+            guard(task);
+            held.release();
+        });
+    }
+
+    private Thread spawn(Task task) {
+        return Thread.startVirtualThread(() -> guard(task));
+    }
+
+    /** A reply that the workload cannot make sense of must fail the run, and not vanish with its thread. */
+    private void guard(Task task) {
+        try {
+            task.run();
+        } catch (InterruptedException | RuntimeException e) {
+            caller.recorder.stuck("a request ended with " + e + " at " + Arrays.toString(e.getStackTrace()));
+        }
+    }
+
+    @Override
+    public void close() {
+        stopped = true;
+        readers.forEach(FeedReader::stop);
+    }
+}

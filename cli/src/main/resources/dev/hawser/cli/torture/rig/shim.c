@@ -1,0 +1,109 @@
+/*
+ * Preloaded into each node of `hawser torture`. It fills or stalls the files under $TORTURE_DATA, and shifts the wall
+ * clock, as the numbers in the file $TORTURE_CONTROL say. While they are zero it only passes calls on.
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+struct control {
+    int64_t disk_full, sync_stalled, write_stalled, clock_offset_seconds;
+};
+
+static const struct control calm;
+static const volatile struct control *control = &calm;
+static const char *data;
+
+#define REAL(name) ({ static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
+
+__attribute__((constructor)) static void start(void) {
+    const char *path = getenv("TORTURE_CONTROL");
+    data = getenv("TORTURE_DATA");
+    int fd = path && data ? open(path, O_RDONLY) : -1;
+    void *mapped = fd < 0 ? MAP_FAILED : mmap(NULL, sizeof calm, PROT_READ, MAP_SHARED, fd, 0);
+    if (mapped == MAP_FAILED) {
+        perror("the torture shim cannot map its control file");
+        _exit(1);
+    }
+    close(fd);
+    control = mapped;
+}
+
+static int in_data(const char *path) {
+    return strncmp(path, data, strlen(data)) == 0;
+}
+
+static int is_data(int fd) {
+    char link[32], path[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && in_data(path);
+}
+
+static void stall(const volatile int64_t *dial, int fd) {
+    if (*dial && is_data(fd)) {
+        while (*dial) usleep(2000);
+    }
+}
+
+static int refuses_write(int fd) {
+    stall(&control->write_stalled, fd);
+    if (control->sync_stalled && (fcntl(fd, F_GETFL) & O_DSYNC)) stall(&control->sync_stalled, fd);
+    if (!control->disk_full || !is_data(fd)) return 0;
+    errno = ENOSPC;
+    return 1;
+}
+
+ssize_t write(int fd, const void *bytes, size_t count) {
+    return refuses_write(fd) ? -1 : REAL(write)(fd, bytes, count);
+}
+
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+    return refuses_write(fd) ? -1 : REAL(writev)(fd, parts, count);
+}
+
+ssize_t pwrite(int fd, const void *bytes, size_t count, off_t at) {
+    return refuses_write(fd) ? -1 : REAL(pwrite)(fd, bytes, count, at);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
+    return refuses_write(fd) ? -1 : REAL(pwrite64)(fd, bytes, count, at);
+}
+
+int fsync(int fd) {
+    stall(&control->sync_stalled, fd);
+    return REAL(fsync)(fd);
+}
+
+int fdatasync(int fd) {
+    stall(&control->sync_stalled, fd);
+    return REAL(fdatasync)(fd);
+}
+
+int statvfs(const char *path, struct statvfs *out) {
+    int result = REAL(statvfs)(path, out);
+    if (result == 0 && control->disk_full && in_data(path)) out->f_bfree = out->f_bavail = 0;
+    return result;
+}
+
+int statvfs64(const char *path, struct statvfs64 *out) {
+    int result = REAL(statvfs64)(path, out);
+    if (result == 0 && control->disk_full && in_data(path)) out->f_bfree = out->f_bavail = 0;
+    return result;
+}
+
+int clock_gettime(clockid_t clock, struct timespec *out) {
+    int result = REAL(clock_gettime)(clock, out);
+    if (result == 0 && clock == CLOCK_REALTIME) out->tv_sec += control->clock_offset_seconds;
+    return result;
+}
