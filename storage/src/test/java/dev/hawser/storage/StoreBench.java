@@ -40,6 +40,7 @@ final class StoreBench implements Runnable {
     private static final int BYTES = Integer.getInteger("bytes", 2048);
     private static final int SHARDS = Integer.getInteger("shards", 4096);
     private static final int STREAMS = Integer.getInteger("streams", 4_000_000);
+    private static final int COPIED_SHARDS = Integer.getInteger("copiedShards", 0);
     private static final long MEMORY_BYTES = Long.getLong("memoryMiB", 512) << 20;
     private static final long MOST_BACKLOG_BYTES = 32 << 20;
 
@@ -99,6 +100,9 @@ final class StoreBench implements Runnable {
         for (int i = 0; i < STORES; i++) {
             benches.add(new StoreBench(Path.of(args[0], "store" + i)));
         }
+        if (COPIED_SHARDS > 0) {
+            benches.getFirst().copyShards();
+        }
         if (SECONDS == 0) {
             return;
         }
@@ -122,6 +126,18 @@ final class StoreBench implements Runnable {
                 cpuMicros("writer") / sent, cpuMicros("background") / sent, processMicros / sent,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
         benches.forEach(bench -> System.out.print(bench.store.trouble()));
+    }
+
+    /** Reads whole shards one after another on one thread, as a catch-up or a move would. */
+    private void copyShards() {
+        long start = System.nanoTime();
+        long bytes = 0;
+        for (int shard = 0; shard < COPIED_SHARDS; shard++) {
+            for (long index = 1; index <= last[shard].index(); index++) {
+                bytes += store.run(shard, index).weight();
+            }
+        }
+        System.out.printf("read %d shards at %d MB/s%n", COPIED_SHARDS, bytes * 1000 / (System.nanoTime() - start));
     }
 
     private static double cpuMicros(String threadName) {

@@ -14,6 +14,7 @@ public final class Log {
     private final LogFiles files;
     private final DiskState state;
     private final TailBuffer buffer;
+    private final LogReader reader;
     private final GroupQueue queue;
     private final SegmentWriter segments;
     private final SerialTask task;
@@ -30,6 +31,7 @@ public final class Log {
         this.state = state;
         this.onSynced = onSynced;
         buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
+        reader = new LogReader(files, buffer, Math.clamp(settings.cacheBytes() >> 12, 16, 1 << 16));
         queue = new GroupQueue(files, buffer, settings.groupBytes(), start);
         segments = new SegmentWriter(files, state, settings);
         task = new SerialTask(writer, state, this::step);
@@ -125,7 +127,7 @@ public final class Log {
     }
 
     public LogReader reader() {
-        return new LogReader(files, buffer);
+        return reader;
     }
 
     public void close() throws IOException {

@@ -7,15 +7,17 @@ import org.jspecify.annotations.Nullable;
 public final class LogReader {
     private final LogFiles files;
     private final @Nullable TailBuffer buffer;
+    private final ReadAround readAround;
 
     /** For a log that is not being written. */
     public LogReader(LogFiles files) {
-        this(files, null);
+        this(files, null, 1024);
     }
 
-    LogReader(LogFiles files, @Nullable TailBuffer buffer) {
+    LogReader(LogFiles files, @Nullable TailBuffer buffer, int rememberedWindows) {
         this.files = files;
         this.buffer = buffer;
+        readAround = new ReadAround(files, rememberedWindows);
     }
 
     /** The whole record, or null if it is damaged or gone. */
@@ -34,6 +36,7 @@ public final class LogReader {
         }
         byte[] bytes = buffer == null ? null : buffer.get(address, skip, length);
         if (bytes == null) {
+            readAround.beforeReading(address);
             bytes = files.read(address, skip, length);
         }
         return bytes == null ? null : ByteBuffer.wrap(bytes);
