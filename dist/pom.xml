@@ -48,6 +48,7 @@
                     <exclude>META-INF/*.RSA</exclude>
                     <exclude>META-INF/MANIFEST.MF</exclude>
                     <exclude>META-INF/INDEX.LIST</exclude>
+                    <exclude>META-INF/maven/**</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                     <exclude>**/OSGI-INF/**</exclude>
                     <exclude>**/module-info.class</exclude>
@@ -110,6 +111,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <tarball>${project.build.directory}/hawser-${project.version}.tar.gz</tarball>
             <checkout>${project.basedir}/..</checkout>

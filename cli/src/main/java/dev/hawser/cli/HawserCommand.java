@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** What every command shares. A command returns when it is done, and throws {@link CliException} when it is not. */
-@Command(usageHelpWidth = 100, sortOptions = false, sortSynopsis = false, separator = " ")
+@Command(usageHelpWidth = 100, sortOptions = false, sortSynopsis = false)
 public abstract class HawserCommand implements Callable<Integer> {
     @Option(names = "--profile", paramLabel = "FILE", defaultValue = "${env:HAWSER_PROFILE}", order = 1000, description = "The cluster and credential to use (default: HAWSER_PROFILE).")
     private @Nullable Path profile;

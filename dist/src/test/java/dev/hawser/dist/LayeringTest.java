@@ -9,6 +9,8 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.hawser.protocol.gate.Gate;
+import dev.hawser.protocol.gate.Verified;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Map;
@@ -81,12 +83,21 @@ class LayeringTest {
                 .check(PRODUCT);
     }
 
+    @Test
+    void onlyTheGateMakesVerifiedMessages() {
+        noClasses().that().doNotBelongToAnyOf(Gate.class).should()
+                .accessTargetWhere(DescribedPredicate.describe("it makes a verified message",
+                        access -> access.getTargetOwner().isEquivalentTo(Verified.class)
+                                && access.getName().equals("<init>")))
+                .check(PRODUCT);
+    }
+
     private static boolean isAmbient(JavaAccess<?> access) {
         String owner = access.getTargetOwner().getSimpleName();
         String name = access.getName();
+        String signature = access.getTarget().getFullName();
         return AMBIENT_CALLS.contains(owner + "." + name)
-                || (owner.equals("CompletableFuture") && name.endsWith("Async"))
-                || (name.equals("<init>") && owner.equals("SplittableRandom")
-                        && access.getTarget().getFullName().endsWith("()"));
+                || (owner.equals("CompletableFuture") && name.endsWith("Async") && !signature.endsWith("Executor)"))
+                || (name.equals("<init>") && owner.equals("SplittableRandom") && signature.endsWith("()"));
     }
 }

@@ -1,0 +1,26 @@
+package dev.hawser.cli.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeJvmTest {
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void fewNodesGetLargeHeapsAndHundredsSmallOnes() {
+        assertEquals(4096, new NodeJvm(128 * GIB, 32, 5, 1).heapMib());
+        assertEquals(48, new NodeJvm(128 * GIB, 32, 300, 1).heapMib());
+        assertEquals(1, new NodeJvm(128 * GIB, 32, 600, 1).coresPerProcess());
+        assertEquals(2400, new NodeJvm(4 * GIB, 1, 200, 200).heapMib());
+    }
+
+    @Test
+    void aChosenCollectorReplacesTheUsualOne() {
+        List<String> command = new NodeJvm(128 * GIB, 32, 5, 1).command(List.of("-XX:+UseZGC", "-Xmx1g"));
+        assertEquals(List.of("-XX:+UseZGC"), command.stream().filter(option -> option.matches(".*Use.*GC")).toList());
+        assertTrue(command.indexOf("-Xmx1g") > command.indexOf("-Xmx4096m"));
+    }
+}
