@@ -142,7 +142,7 @@ final class Checkpoints {
         while (!gatherings.isEmpty() && host.now() - gatherings.getFirst().startedAt > host.timing().patience()) {
             gatherings.removeFirst().then.accept(null);
         }
-        if (!gatherings.isEmpty() && host.now() - askedAt > host.timing().retry()) {
+        if (!gatherings.isEmpty() && host.now() - askedAt > host.resendAfter()) {
             gatherings.forEach(this::ask);
         }
     }

@@ -81,7 +81,7 @@ final class Feeder {
     void rewind(Ack ack, boolean held) {
         long after = held ? ack.synced().index() : ack.resendAfter();
         // Each run that was in flight when the gap opened brings the same request.
-        boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.timing().retry();
+        boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.resendAfter();
         if (ack.resendAfter() >= 0 && after <= chain.last().index() && !repeat) {
             sent = after;
             divergedTerm = held ? 0 : ack.synced().term();
@@ -138,7 +138,7 @@ final class Feeder {
         }
         load();
         boolean settled = matched == chain.last().index() && voice != null && voice.standing() == Standing.SURE;
-        if (!settled && !loading && host.now() - activeAt > host.timing().retry() && host.peers().hasRoom(node)) {
+        if (!settled && !loading && host.now() - activeAt > host.resendAfter() && host.peers().hasRoom(node)) {
             probe();
         }
     }

@@ -190,7 +190,7 @@ final class Follower implements Role {
         if (commit != commitSeen || commit == chain.last().index()) {
             commitSeen = commit;
             commitSeenAt = host.now();
-        } else if (host.now() - commitSeenAt > host.timing().retry() && isLed()) {
+        } else if (host.now() - commitSeenAt > host.resendAfter() && isLed()) {
             // Acks were lost, or only the leader can be reached.
             commitSeenAt = host.now();
             replica.broadcast(new Message.Probe(replica.shard, 0));

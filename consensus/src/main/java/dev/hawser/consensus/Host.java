@@ -27,6 +27,9 @@ public interface Host {
     /** Nanoseconds on a monotonic clock. It drives timers; no safety rule reads it. */
     long now();
 
+    /** How long to wait for an answer before asking again. Longer while nodes are congested, as asking adds load. */
+    long resendAfter();
+
     long random();
 
     /** Sends with the next flush. Messages to one node keep their order, and may be lost. */

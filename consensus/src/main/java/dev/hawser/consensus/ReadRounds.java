@@ -83,7 +83,7 @@ final class ReadRounds {
         while (!rounds.isEmpty() && host.now() - rounds.getFirst().startedAt > host.timing().patience()) {
             rounds.removeFirst();
         }
-        if (!rounds.isEmpty() && host.now() - askedAt > host.timing().stagger()) {
+        if (!rounds.isEmpty() && host.now() - askedAt > host.resendAfter() / 2) {
             ask();
         }
     }

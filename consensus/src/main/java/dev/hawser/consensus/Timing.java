@@ -8,7 +8,7 @@ public record Timing(long failure) {
     }
 
     /** Before a message that got no answer is sent again. */
-    long retry() {
+    public long retry() {
         return failure / 2;
     }
 

@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Engine {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long WAIT_FOR_ROOM_NANOS = 1_000_000;
-    /** Keeps a turn short enough that timers and syncs are not starved. */
-    private static final int TASKS_PER_TURN = 4096;
 
     private final long boot;
     private final Loop loop;
@@ -58,6 +56,8 @@ public final class Engine {
     private long tickAt;
     private long secondAt;
     private long gatherUntil;
+    /** The longest that a frame has waited for the loop since the last tick. */
+    private long frameWaitNanos;
 
     /**
      * Recovers from the store.
@@ -111,7 +111,7 @@ public final class Engine {
     private long turn() {
         flusher.completeSyncs();
         loop.runDeferred();
-        loop.runPosted(TASKS_PER_TURN);
+        loop.runPosted();
         if (liveness.takeNews() || loop.now() - tickAt >= 0) {
             tick();
         }
@@ -128,8 +128,10 @@ public final class Engine {
 
     private void tick() {
         long failure = loop.settings.failureNanos();
-        boolean healthy = loop.store.health() == Store.Health.OK && flusher.syncWaitNanos() < failure;
-        boolean restless = shards.tick(liveness.look(healthy, shards.led()));
+        boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
+        boolean queueing = flusher.syncWaitNanos() > failure / 6 || frameWaitNanos > failure / 6;
+        frameWaitNanos = 0;
+        boolean restless = shards.tick(liveness.look(healthy, queueing, shards.led()));
         tickAt = loop.now() + failure / (restless ? 60 : 12);
         loop.runDeferred();
         door.tick();
@@ -164,7 +166,9 @@ public final class Engine {
         List<Verified> passed = gate.admit(from, frame);
         if (!passed.isEmpty()) {
             waitingFrameBytes.addAndGet(bytes);
+            long arrivedAt = loop.platform.nanos();
             loop.post(() -> {
+                frameWaitNanos = Math.max(frameWaitNanos, loop.platform.nanos() - arrivedAt);
                 waitingFrameBytes.addAndGet(-bytes);
                 passed.forEach(this::dispatch);
             });

@@ -36,11 +36,13 @@ final class Flusher {
     private final List<Consumer<Seal>> sealed = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
     private boolean unsent;
+    private long syncedAt;
     private volatile Signer signer;
 
     Flusher(Loop loop, Signer signer) {
         this.loop = loop;
         this.signer = signer;
+        syncedAt = loop.now();
     }
 
     Signer signer() {
@@ -149,8 +151,14 @@ final class Flusher {
     void completeSyncs() {
         long synced = loop.store.synced();
         while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
+            syncedAt = loop.now();
             syncs.removeFirst().tasks.forEach(Runnable::run);
         }
+    }
+
+    /** How long the disk has had work and finished none. A disk that is only overloaded keeps this low. */
+    long diskStillNanos() {
+        return Math.min(syncWaitNanos(), loop.now() - syncedAt);
     }
 
     /** How long the oldest unfinished sync has taken so far. */

@@ -44,7 +44,7 @@ final class FrontDoor {
         this.shards = shards;
         directory = loop.directory;
         reads = new Reads(shards);
-        appending = new Admission(loop.settings.queueBytes());
+        appending = new Admission(Math.max(loop.settings.queueBytes() / 3, 2L * Limits.APPEND_BYTES));
     }
 
     /** An old disk may hold a credential that has since been revoked. */

@@ -33,13 +33,16 @@ public final class Liveness {
     private volatile Pulse own;
     private volatile long viewedAt;
     private long excusedUntil;
+    private long congestedUntil;
+    private boolean congestion;
 
     Liveness(Loop loop, long boot) {
         this.loop = loop;
         this.boot = boot;
         viewedAt = loop.now();
         excusedUntil = viewedAt;
-        own = new Pulse(boot, true, true, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+        congestedUntil = viewedAt;
+        own = new Pulse(boot, true, false, true, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
     }
 
     /** The pulse to send to a peer now. A stuck loop is not vouched for. */
@@ -47,7 +50,8 @@ public final class Liveness {
         long now = loop.platform.nanos();
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
-        return new Pulse(boot, said.healthy() && moving, isRecent(heard.get(to), now) || of(to) != null,
+        return new Pulse(boot, said.healthy() && moving, said.congested(),
+                isRecent(heard.get(to), now) || of(to) != null,
                 loop.directory.version(), said.directoryHops(), said.led()).encode();
     }
 
@@ -88,7 +92,7 @@ public final class Liveness {
     }
 
     /** Renews the view, and what this node says of itself. Returns whether a replica could see any difference. */
-    boolean look(boolean healthy, BitSet led) {
+    boolean look(boolean healthy, boolean queueing, BitSet led) {
         long now = loop.now();
         if (now - viewedAt > loop.settings.failureNanos() / 2) {
             // This node was itself paused, so the silence says nothing yet about the others.
@@ -112,7 +116,11 @@ public final class Liveness {
             changed = !Pulse.sayTheSame(next[node], view[node]);
         }
         view = next;
-        own = new Pulse(boot, healthy, true, 0, hops, led);
+        if (queueing) {
+            congestedUntil = now + loop.settings.failureNanos();
+        }
+        own = new Pulse(boot, healthy, congestedUntil - now > 0, true, 0, hops, led);
+        congestion = own.congested() || !peers(Pulse::congested).isEmpty();
         return changed;
     }
 
@@ -146,6 +154,11 @@ public final class Liveness {
             }
         }
         return nodes;
+    }
+
+    /** Whether this node or a peer has work queueing. */
+    boolean congestion() {
+        return congestion;
     }
 
     int directoryHops() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
 final class Loop {
     private static final int REMEMBERED_ALARMS = 32;
+    private static final long TURN_NANOS = 4_000_000;
 
     final Settings settings;
     final Platform platform;
@@ -74,14 +75,14 @@ final class Loop {
         });
     }
 
-    void runPosted(int most) {
-        for (int i = 0; i < most; i++) {
-            Runnable task = inbox.poll();
-            if (task == null) {
-                return;
-            }
+    /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */
+    void runPosted() {
+        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
             task.run();
             runDeferred();
+            if (platform.nanos() - now > TURN_NANOS) {
+                return;
+            }
         }
     }
 

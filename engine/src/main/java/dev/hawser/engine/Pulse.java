@@ -10,22 +10,26 @@ import org.jspecify.annotations.Nullable;
  * timers and routing, and proves nothing.
  *
  * @param healthy whether the sender's loop and disk are moving, and its disk has room
+ * @param congested whether work has lately been queueing at the sender
  * @param hearsYou false when the link works in one direction only
  * @param directoryHops the sender's distance from the directory's leader
  * @param led the shards that the sender leads, each at its number plus one
  */
-record Pulse(long boot, boolean healthy, boolean hearsYou, long directoryVersion, int directoryHops, BitSet led) {
+record Pulse(long boot, boolean healthy, boolean congested, boolean hearsYou, long directoryVersion, int directoryHops,
+        BitSet led) {
     static final int UNREACHABLE_HOPS = 32;
 
     /** Compares all that replicas act on. */
     static boolean sayTheSame(@Nullable Pulse a, @Nullable Pulse b) {
-        return (a == null || b == null)
-                ? a == null && b == null
-                : a.boot == b.boot && a.healthy == b.healthy && a.hearsYou == b.hearsYou && a.led.equals(b.led);
+        if (a == null || b == null) {
+            return a == null && b == null;
+        }
+        return a.boot == b.boot && a.healthy == b.healthy && a.hearsYou == b.hearsYou && a.led.equals(b.led);
     }
 
     byte[] encode() {
-        WireWriter out = new WireWriter(64).i64(boot).bool(healthy).bool(hearsYou).number(directoryVersion)
+        WireWriter out = new WireWriter(64).i64(boot).bool(healthy).bool(congested).bool(hearsYou)
+                .number(directoryVersion)
                 .u8(directoryHops);
         int previous = 0;
         for (int bit = led.nextSetBit(0); bit >= 0; bit = led.nextSetBit(bit + 1)) {
@@ -36,7 +40,7 @@ record Pulse(long boot, boolean healthy, boolean hearsYou, long directoryVersion
     }
 
     static Pulse read(WireReader in, int shardCount) {
-        Pulse pulse = new Pulse(in.i64(), in.bool(), in.bool(), in.number(), in.u8(), new BitSet(0));
+        Pulse pulse = new Pulse(in.i64(), in.bool(), in.bool(), in.bool(), in.number(), in.u8(), new BitSet(0));
         for (long bit = 0; in.hasMore();) {
             bit += in.number();
             WireReader.require(bit <= shardCount, "no such shard");

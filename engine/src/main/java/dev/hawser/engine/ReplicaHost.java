@@ -85,6 +85,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public long resendAfter() {
+        return liveness.congestion() ? timing.patience() : timing.retry();
+    }
+
+    @Override
     public long random() {
         return loop.platform.random().nextLong();
     }
