@@ -11,9 +11,7 @@ import dev.hawser.storage.log.ReadWindow;
 import dev.hawser.storage.log.Segment;
 import dev.hawser.storage.log.SegmentReader;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -80,13 +78,13 @@ final class Scrubber {
         allowedBytes -= pieceBytes();
         position = reader.position();
         for (Holes.Range hole : findings.holes.ranges()) {
-            catalog.replicas().forEach(replica -> report(replica, hole, findings.sound));
+            catalog.replicas().forEach(replica -> report(replica, hole));
         }
         return true;
     }
 
     /** A replica's addresses rise with its indexes, so a binary search finds its runs in the hole. */
-    private void report(Replica replica, Holes.Range hole, Set<Long> sound) {
+    private void report(Replica replica, Holes.Range hole) {
         long low = 1;
         for (long high = replica.lastIndex() + 1; low < high;) {
             long middle = (low + high) >>> 1;
@@ -96,11 +94,13 @@ final class Scrubber {
                 high = middle;
             }
         }
-        for (long entry = low, reported = Replica.NOWHERE, address; (address = addressOf(replica, entry)) < hole
-                .to(); entry++) {
-            if (address != reported && !sound.contains(address)
-                    && !reports.offer(new DamagedException(replica.shard, entry))) {
-                return; // The next pass finds the rest.
+        long reported = Replica.NOWHERE;
+        for (long entry = low;; entry++) {
+            long address = addressOf(replica, entry);
+            // If the queue is full, the next pass finds the rest.
+            if (address >= hole.to()
+                    || (address != reported && !reports.offer(new DamagedException(replica.shard, entry)))) {
+                return;
             }
             reported = address;
         }
@@ -113,12 +113,10 @@ final class Scrubber {
 
     private static final class Findings implements LogVisitor {
         final Holes holes = new Holes();
-        final Set<Long> sound = new HashSet<>();
         long bytes;
 
         @Override
         public void record(LogRecord record) {
-            sound.add(record.address());
             bytes += record.length();
         }
 

@@ -16,10 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Random writes, task orders and crashes, compared with a model. Run more with {@code -Dseeds=N}. */
+/** Random writes, task orders and crashes, compared with a model. Run more with {@code -Dseeds=N -DfirstSeed=N}. */
 class CrashModelTest {
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 60));
+        long first = Long.getLong("firstSeed", 0);
+        return LongStream.range(first, first + Long.getLong("seeds", 60));
     }
 
     @ParameterizedTest

@@ -133,6 +133,23 @@ class DamageTest {
     }
 
     @Test
+    void aRecordSalvagedFromBehindADamagedGroupHeaderIsMissedWhenItIsLostLater() throws IOException {
+        String segment = node.files("log-").get(3);
+        node.disk.flipBit(segment, Disk.SECTOR_BYTES, 0);
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertBlank();
+        assertEquals(200, lastIndex());
+        node.store.save(0, VOTED);
+        node.settle();
+
+        node.disk.flipBit(segment, Disk.SECTOR_BYTES + 200, 0);
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertBlank();
+    }
+
+    @Test
     void theLossOfAnySegmentOrOfTheAnchorIsDamage() throws IOException {
         SimulatedDisk before = node.disk.copy();
         for (String name : Stream.concat(node.files("log-").stream(), Stream.of("anchor")).toList()) {

@@ -3,11 +3,13 @@ package dev.hawser.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -142,6 +144,30 @@ class DiskTroubleTest {
             node.disk.delete(Snapshot.FILE);
             node.losePowerAndStart();
             assertEquals(Promise.FOUNDING, node.recovered.get(0).promise());
+        }
+    }
+
+    @Test
+    void theScrubNamesTheEntryThatAFlipAnywhereInAPackedSegmentSpoils() throws IOException {
+        for (int i = 0; i < 80; i++) {
+            appendAndCommit(i % 4 == 0 ? 0 : 1);
+        }
+        node.store.drop(1);
+        node.tick(10);
+        String packed = node.files("log-").getFirst();
+        assertTrue(packed.endsWith(".1"), packed);
+        SimulatedDisk before = node.disk.copy();
+        int size = before.contents(packed).length;
+        for (int offset : List.of(20, 400, size - 5, size - 1)) { // the label, a record, an address, an offset
+            node.disk.restore(before);
+            node.start();
+            node.disk.flipBit(packed, offset, 2);
+            node.tick(10);
+            DamagedException found = node.store.pollDamage();
+            assertThrows(DamagedException.class, () -> {
+                node.store.run(found.shard(), found.index());
+                node.store.run(found.shard(), found.index() + 1);
+            });
         }
     }
 

@@ -7,6 +7,9 @@ public interface LogVisitor {
     /** The record's bytes are valid only during the call. */
     void record(LogRecord record) throws IOException;
 
-    /** Addresses that were durable and no longer pass their checks. Sound records among them are still delivered. */
+    /**
+     * Addresses that were durable and no longer pass their checks. A hole never covers a record that is delivered, so
+     * any later loss shows as a new hole or a wider one.
+     */
     void hole(long from, long to);
 }

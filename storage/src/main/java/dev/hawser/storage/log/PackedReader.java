@@ -1,6 +1,5 @@
 package dev.hawser.storage.log;
 
-import dev.hawser.storage.disk.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +12,11 @@ final class PackedReader implements SegmentReader {
     private final long end;
     private final @Nullable PackedTable table;
     private final ByteBuffer rows;
-    private final boolean rowsAreSound;
+    private final long from;
     private long position;
     private int next;
+    /** Whether a record has been lost since the position. */
+    private boolean inHole;
     private boolean done;
 
     /** {@code end} is {@link Long#MAX_VALUE} if no segment follows. */
@@ -23,11 +24,10 @@ final class PackedReader implements SegmentReader {
         this.files = files;
         this.segment = segment;
         this.window = window;
+        this.from = from;
         position = from;
         table = PackedTable.of(files.disk, segment);
         rows = table == null ? ByteBuffer.allocate(0) : table.readAll();
-        int checkAt = rows.limit() - Integer.BYTES;
-        rowsAreSound = table != null && rows.getInt(checkAt) == Checksums.crc(rows, 0, checkAt);
         long ownEnd = table == null ? from + files.disk.blockBytes() : table.end();
         this.end = end == Long.MAX_VALUE ? Math.max(from, ownEnd) : end;
     }
@@ -41,7 +41,7 @@ final class PackedReader implements SegmentReader {
             deliver(table, next++, visitor);
             return true;
         }
-        long soundTo = table != null && rowsAreSound ? table.end() : segment.base();
+        long soundTo = table == null || inHole ? position : table.end();
         if (soundTo < end) {
             visitor.hole(soundTo, end);
         }
@@ -54,20 +54,22 @@ final class PackedReader implements SegmentReader {
         long address = rows.getLong(row * PackedTable.ROW_BYTES);
         long offset = offset(layout, row);
         long length = offset(layout, row + 1) - offset;
-        if (address < position) {
+        if (address < from && from > segment.base()) {
             return;
         }
         boolean inFile = offset >= 0 && length > 0 && offset + length <= layout.start();
         LogRecord record = inFile ? LogRecord.parse(address, window.view(segment.name(), offset, (int) length)) : null;
-        if (record == null) {
+        if (record == null && address >= position && address < end) {
             record = files.patches().find(address);
         }
         if (record != null) {
+            if (inHole) {
+                visitor.hole(position, address);
+            }
             visitor.record(record);
             position = address + 1;
-        } else if (rowsAreSound) {
-            visitor.hole(address, address + length);
         }
+        inHole = record == null;
     }
 
     private long offset(PackedTable layout, int row) {

@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a packed segment: each record's address and file offset, in order, and then a checksum.
+ * The end of a packed segment: each record's address and file offset, in order. It needs no checksum, because a
+ * record passes its own check only at its own address.
  *
  * @param end the address after the segment's last group
  */
@@ -23,7 +24,7 @@ record PackedTable(Disk disk, Segment segment, int records, long end) {
     }
 
     private int bytes() {
-        return records * ROW_BYTES + Integer.BYTES;
+        return records * ROW_BYTES;
     }
 
     /** The table's offset, which is also where the records end. */

@@ -79,12 +79,15 @@ final class PlainReader implements SegmentReader {
             end = position;
             return;
         }
+        visitor.hole(position, position + Group.HEADER_BYTES);
         long salvagedTo = salvage(view(position, (int) Math.min(next - position, MOST_SALVAGED_BYTES)), visitor);
         if (atLogEnd) {
             end = Math.max(durable, Group.roundUp(salvagedTo, block));
             next = end;
         }
-        visitor.hole(position, next);
+        if (salvagedTo < next) {
+            visitor.hole(salvagedTo, next);
+        }
         position = next;
     }
 

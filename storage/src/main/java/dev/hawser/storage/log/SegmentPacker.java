@@ -1,6 +1,5 @@
 package dev.hawser.storage.log;
 
-import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.OutputBuffer;
 import dev.hawser.storage.disk.WholeFiles;
@@ -27,7 +26,7 @@ public final class SegmentPacker {
     }
 
     public void add(LogRecord record) throws IOException {
-        if (table.remaining() < PackedTable.ROW_BYTES + Integer.BYTES) {
+        if (!table.hasRemaining()) {
             table = ByteBuffer.allocate(2 * table.capacity()).put(table.flip());
         }
         table.putLong(record.address()).putInt(Math.toIntExact(records.position()));
@@ -46,7 +45,7 @@ public final class SegmentPacker {
     /** Puts the new file in the old one's place. */
     public void finish() throws IOException {
         int count = table.position() / PackedTable.ROW_BYTES;
-        records.put(table.putInt(Checksums.crc(table, 0, table.position())).flip());
+        records.put(table.flip());
         records.flush();
         Segment packed = new Segment(old.base(), old.packings() + 1, records.position());
         ByteBuffer label = ByteBuffer.allocate(Label.BYTES);
