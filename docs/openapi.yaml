@@ -51,6 +51,22 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Page'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/streams/{stream}/receipt:
+    get:
+      operationId: receipt
+      summary: Proof that one event was committed. Give its version or its id.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/stream'
+        - {name: version, in: query, schema: {type: integer, format: int64, minimum: 1}}
+        - {name: id, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: A receipt, as formats.md defines it.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams/{stream}/feed:
     get:
       operationId: streamFeed

@@ -171,7 +171,16 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private String receipt(WireWriter request) {
-        return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
+        for (int tries = 1;; tries++) {
+            try {
+                return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
+            } catch (OutcomeUnknownException lostTheNode) {
+                // The call writes nothing, so it can be repeated.
+                if (tries == 2) {
+                    throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, lostTheNode.failure().message()));
+                }
+            }
+        }
     }
 
     /**

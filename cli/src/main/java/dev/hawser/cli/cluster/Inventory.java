@@ -2,6 +2,7 @@ package dev.hawser.cli.cluster;
 
 import dev.hawser.api.Limits;
 import dev.hawser.cli.CliException;
+import dev.hawser.cli.Terminal;
 import dev.hawser.directory.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,7 +74,7 @@ final class Inventory {
 
     /** Two spellings of one zone would let a majority be placed in it. */
     private static String tidy(String field) {
-        return Normalizer.normalize(field, Normalizer.Form.NFKC).strip();
+        return Normalizer.normalize(field, Normalizer.Form.NFC).replace('\u00a0', ' ').strip();
     }
 
     private void add(long line, List<String> fields) {
@@ -95,8 +96,11 @@ final class Inventory {
         require(names.contains("host") && names.contains("zone"),
                 "the first row must be a header with the columns host and zone, and optionally nodes and port");
         for (String name : names) {
-            require(name.isEmpty() || COLUMNS.contains(name),
-                    "unknown column \"" + name + "\"; the columns are " + String.join(", ", COLUMNS));
+            // Other columns are the owner's remarks, unless one looks like a column that is missing.
+            for (String column : COLUMNS) {
+                require(names.contains(column) || !name.contains(column.substring(0, 4)),
+                        "unknown column \"" + name + "\"; did you mean " + column + "?");
+            }
             require(name.isEmpty() || Collections.frequency(names, name) == 1,
                     "the column " + name + " is there twice");
         }
@@ -111,11 +115,13 @@ final class Inventory {
         require(!fields.stream().map(field -> field.toLowerCase(Locale.ROOT)).toList().equals(header),
                 "the header is here a second time");
         String host = bracketed(field(fields, "host"));
+        require(!host.isEmpty(), "the host is empty");
         require(host.matches("[A-Za-z0-9._-]+|\\[[0-9A-Fa-f.]*(:[0-9A-Fa-f.]*){2,}]"), "\"" + field(fields, "host")
                 + "\" is not a host name or IP address; a port goes in the port column");
         String zone = field(fields, "zone");
         String problem = Limits.nameProblem("zone", zone);
         require(problem == null, String.valueOf(problem));
+        require(zone.equals(Terminal.printable(zone)), "the zone has a line break or another control character");
         nodes.stream().map(NodeSpec::zone).filter(other -> other.equalsIgnoreCase(zone) && !other.equals(zone))
                 .findFirst().ifPresent(other -> require(false,
                         "the zone \"" + zone + "\" is spelled \"" + other + "\" further up; use one spelling"));
@@ -141,7 +147,7 @@ final class Inventory {
     }
 
     private int number(List<String> fields, String column, int absent, int most) {
-        String text = field(fields, column);
+        String text = field(fields, column).replaceFirst("(?<=[0-9])\\.00?$", "");
         int value = text.isEmpty() ? absent : text.matches("[0-9]{1,6}") ? Integer.parseInt(text) : 0;
         require(value >= 1 && value <= most,
                 column + " must be a whole number from 1 to " + most + ", not \"" + text + "\"");

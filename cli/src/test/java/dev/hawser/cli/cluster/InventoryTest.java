@@ -24,7 +24,7 @@ class InventoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"host,zone,nodes,port\na.example,Zürich,2,\n::1,東京,1,9000",
+    @ValueSource(strings = {"host,zone,nodes,port,remarks\na.example,Zürich,2.0,,rack 4\n::1,東京,1,9000",
             "\uFEFFhost,zone,nodes,port\r\n\r\na.example,Zürich,2\r\n,,,\r\n[::1],東京,,9000\r\n",
             "# Production, since May\nPort; Zone; Host; Nodes;\n;\"Zu\u0308rich\";a.example;2;\n9000;東京\u00a0;::1;1;\n",
             "host\tzone\tnodes\tport\ra.example\tZürich\t2\t7400\r::1\t東京\t1\t9000\r"})

@@ -32,6 +32,7 @@ final class HttpApi {
         StreamEndpoints streams = new StreamEndpoints(backend);
         router.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
+                .add("GET", STREAM + "/receipt", streams::receipt)
                 .add("GET", STREAM + "/feed", feeds::ofStream)
                 .add("GET", TENANT + "/feed", feeds::ofTenant)
                 .add("GET", "/v1/feed", feeds::ofAllTenants)

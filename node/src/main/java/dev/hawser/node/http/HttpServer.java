@@ -80,7 +80,7 @@ public final class HttpServer implements AutoCloseable {
 
     static HttpApi assemble(Node node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
-        Forwarder forwarder = new Forwarder(node.engine()::handle, client::send);
+        Forwarder forwarder = new Forwarder(node::handle, client::send);
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder);
         HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);

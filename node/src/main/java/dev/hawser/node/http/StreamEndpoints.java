@@ -4,6 +4,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.feed.Positions;
+import dev.hawser.node.proofs.ProofCalls;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends to a stream, and reads it. */
@@ -38,6 +39,19 @@ final class StreamEndpoints {
         Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
                 target.number("from", 0, 0), target.limit(), backward(target), target.text("token"));
         return backend.send(read).thenApplyAsync(reply -> page(Problem.expect(Reply.Page.class, reply)), call.loop());
+    }
+
+    CompletableFuture<Response> receipt(Call call) {
+        String key = call.key();
+        Target target = call.target();
+        target.allow("version", "id");
+        long version = target.number("version", 0, 0);
+        String id = target.text("id");
+        if ((version == 0) == (id == null)) {
+            throw Problem.badRequest("name the event with either version, from 1, or id");
+        }
+        return backend.send(ProofCalls.receipt(key, call.tenant(), call.name("stream name", 4), version, id))
+                .thenApply(reply -> Response.json(200, Problem.expect(Reply.Result.class, reply).body()));
     }
 
     private static boolean backward(Target target) {
