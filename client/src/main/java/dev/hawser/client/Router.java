@@ -129,25 +129,37 @@ final class Router implements Link.Observer {
         if (failure.code() != ErrorCode.MISROUTED || call.setback == null) {
             call.setback = failure;
         }
-        int hint = failure.tryNode();
         if (failure.code() == ErrorCode.MISROUTED && failure.version() > topology.version()) {
             lookups.routesAreStale(call, link.node());
         }
-        if (call.isAppend() && failure.code() == ErrorCode.BEHIND && hint == 0) {
+        if (call.isAppend() && failure.code() == ErrorCode.BEHIND && failure.tryNode() == 0) {
             // The leader has yet to hear of this tenant or key, which must not hold up the shard's other tenants.
             retries.found(call);
             call.hint = topology.after(call, link.node());
             retries.pause(call);
             return;
         }
-        boolean hinted = hint != link.node() && topology.usable(hint);
-        if (call.isAppend()) {
-            topology.leads(call.shard, hinted ? hint : topology.after(call, link.node()));
-        } else if (hinted) {
-            call.hint = hint;
+        moveOn(call, link.node(), failure.tryNode());
+    }
+
+    private void moveOn(Call call, int from, int hint) {
+        int next;
+        boolean atOnce;
+        if (hint != from && topology.usable(hint)) {
+            atOnce = call.hops++ < HOPS;
+            // Nodes with different views can point at each other for ever.
+            next = atOnce ? hint : topology.any(call);
+        } else {
+            // A hint that names a failed leader means that an election is due, and no other member knows better yet.
+            atOnce = call.attempts < QUICK_ATTEMPTS && (hint == 0 || !call.isAppend());
+            next = topology.after(call, from);
         }
-        // A hint that names a failed node means that an election is due, and that no other member knows better yet.
-        if (hinted ? call.hops++ < HOPS : call.attempts < QUICK_ATTEMPTS && (hint == 0 || !call.isAppend())) {
+        if (call.isAppend()) {
+            topology.leads(call.shard, next);
+        } else {
+            call.hint = next;
+        }
+        if (atOnce) {
             dispatch(call);
         } else {
             holdOff(call);

@@ -103,6 +103,12 @@ final class Topology {
         return candidates.isEmpty() ? 0 : candidates.get((candidates.indexOf(node) + 1) % candidates.size());
     }
 
+    /** One of a call's candidates at random, or 0 if there are none. */
+    int any(Call call) {
+        List<Integer> candidates = candidates(call);
+        return candidates.isEmpty() ? 0 : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
     /** The best node for a call that is not pinned, or null if none is fit; the call's setback then says why. */
     @Nullable
     Link choose(Call call) {

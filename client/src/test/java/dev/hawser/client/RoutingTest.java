@@ -53,6 +53,13 @@ class RoutingTest extends ClientFixture {
     }
 
     @Test
+    void breaksOutOfHintsThatGoRoundInACircle() {
+        cluster.leader = 3;
+        onAppend((node, request) -> node == 3 ? null : new Reply.Failure(ErrorCode.MISROUTED, "not here", 3 - node, 1));
+        assertEquals(1, client.append("t", "s", event("a")).version());
+    }
+
+    @Test
     void leavesAKilledLeader() {
         client.append("t", "s", event("a"));
         cluster.node(1).kill();

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests over HTTPS to whichever node has a free connection. It knows no routes, and never retries. */
 final class HttpDriver implements Driver, AutoCloseable {
@@ -38,7 +39,7 @@ final class HttpDriver implements Driver, AutoCloseable {
     void connect(List<String> addresses) throws InterruptedException {
         Semaphore slots = new Semaphore(HANDSHAKES_AT_ONCE);
         AtomicBoolean anyOpened = new AtomicBoolean();
-        AtomicReference<Throwable> lastFailure = new AtomicReference<>();
+        AtomicReference<@Nullable String> lastFailure = new AtomicReference<>();
         int first = ThreadLocalRandom.current().nextInt(addresses.size());
         for (int i = 0; i < connections; i++) {
             slots.acquire();
@@ -47,7 +48,7 @@ final class HttpDriver implements Driver, AutoCloseable {
                 if (failure == null) {
                     anyOpened.set(true);
                 } else {
-                    lastFailure.set(failure);
+                    lastFailure.set(failure.getMessage());
                 }
                 slots.release();
             });

@@ -51,18 +51,20 @@ final class HttpPool {
 
     /** Keeps one more connection to {@code address}, dialling again whenever it fails. Returns the first attempt. */
     CompletableFuture<?> keepConnected(String address) {
-        return Sockets.dial(loop, tls, address, CONNECT_MILLIS, secured -> {
+        CompletableFuture<Connection> attempt = Sockets.dial(loop, tls, address, CONNECT_MILLIS, secured -> {
             Connection connection = new Connection(secured.channel(), address);
             secured.channel().pipeline().addLast(new HttpClientCodec(4096, 8192, RESPONSE_BYTES),
                     new HttpObjectAggregator(RESPONSE_BYTES), connection);
             open.add(connection);
             connection.takeNext();
             return connection;
-        }).whenComplete((_, failure) -> {
+        });
+        attempt.whenComplete((_, failure) -> {
             if (failure != null) {
                 redial(address);
             }
         });
+        return attempt;
     }
 
     void send(Request request, long deadline, Consumer<Reply> onReply) {
