@@ -35,8 +35,7 @@ class BenchCommandTest {
     @BeforeAll
     static void start() throws Exception {
         scratch = new ScratchCluster("bench", ClusterSpec.of(5, 8, Ports.freeBase(5)));
-        scratch.cluster().up(_ -> {
-        });
+        scratch.cluster().up(_ -> {});
     }
 
     @AfterAll
@@ -96,7 +95,8 @@ class BenchCommandTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', value = {"bench | 2 | give --rate R and --seconds S",
-            "bench --rate NaN --seconds 1 | 2 | --rate must be", "bench --bytes 2000000" + SMALL + " | 2 | --bytes must be",
+            "bench --rate NaN --seconds 1 | 2 | --rate must be",
+            "bench --bytes 2000000" + SMALL + " | 2 | --bytes must be",
             "bench --part 3/2" + SMALL + " | 2 | --part takes I/N", "bench --part 1/2" + SMALL + " | 2 | --start-at",
             "bench --trace absent.csv | 2 | cannot read the trace",
             "bench --tenant-set absent" + SMALL + " | 1 | hawser bench prepare absent"})
