@@ -31,6 +31,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** Event loops and TLS sockets: epoll on Linux, and NIO for clients elsewhere. */
 public final class Sockets {
@@ -48,8 +50,8 @@ public final class Sockets {
     /** How long tasks may keep a loop from its sockets. Netty's default is a second. */
     private static final int TASK_QUANTUM_MILLIS = 1;
 
-    /** An open connection whose other end has proved its identity, with {@code chain}, as this end has its own. */
-    public record Secured(Channel channel, Identity local, Identity remote, List<X509Certificate> chain) {}
+    /** An open connection whose other end has proved its identity, with {@code chain}. {@code local} is null if the other end asked for no certificate, as HTTPS does not. */
+    public record Secured(Channel channel, @Nullable Identity local, Identity remote, List<X509Certificate> chain) {}
 
     private Sockets() {}
 
@@ -144,12 +146,13 @@ public final class Sockets {
                 SSLSession session = handler.engine().getSession();
                 List<X509Certificate> chain = Stream.of(session.getPeerCertificates()).map(X509Certificate.class::cast)
                         .toList();
-                Identity local = Identity.of((X509Certificate) session.getLocalCertificates()[0]);
+                Certificate[] shown = session.getLocalCertificates();
+                Identity local = shown == null ? null : Identity.of((X509Certificate) shown[0]);
                 Secured secured = new Secured(channel, local, Identity.of(chain.get(0)), chain);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 512 << 10));
                 channel.pipeline().remove(untilOpen);
                 opened.accept(secured);
-            } catch (SSLPeerUnverifiedException | RefusedException e) {
+            } catch (SSLPeerUnverifiedException | RefusedException | RuntimeException e) {
                 failed.accept(e);
                 channel.close();
             }

@@ -20,12 +20,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The command against node processes. */
+@Timeout(180)
 class BenchCommandTest {
     private static final String SMALL = " --rate 100 --seconds 1 --warmup 0.5 --timeout 60 --tenants 20 --streams 2";
     private static ScratchCluster scratch;

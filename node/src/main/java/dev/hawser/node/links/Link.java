@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,7 +56,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
         this.peer = new Peer(secured.remote().node(), secured.remote().rank());
         this.chain = secured.chain();
         this.dialled = dialled;
-        this.ownRank = secured.local().rank();
+        this.ownRank = Objects.requireNonNull(secured.local()).rank();
         this.roomBytes = roomBytes;
     }
 
