@@ -47,11 +47,13 @@ final class Lookups {
         if (call.request instanceof Request.Routes && call.pinned == 0) {
             return true;
         }
-        if (topology.version() < 0) {
+        boolean due = source == null && call.startedAt - refreshedAt > ROUTINE_NANOS;
+        // New routes can close a connection, which would leave an operation that is under way on it unknown.
+        if (topology.version() < 0 || (due && !call.repeatable())) {
             await(new Request.Routes(call.request.key()), call);
             return false;
         }
-        if (call.startedAt - refreshedAt > ROUTINE_NANOS) {
+        if (due) {
             refresh(call, 0, ROUTINE_NANOS);
         }
         if (call.shard != Call.NO_SHARD || call.pinned != 0) {
@@ -114,6 +116,9 @@ final class Lookups {
 
     private void resolved(Request request, Reply reply) {
         Pending asked = Objects.requireNonNull(pending.remove(request));
+        if (reply instanceof Reply.Routes) {
+            refreshedAt = System.nanoTime();
+        }
         boolean ranOutOfTime = System.nanoTime() - asked.lookup().deadline >= 0;
         for (Call call : asked.waiting()) {
             call.lookup = null;
