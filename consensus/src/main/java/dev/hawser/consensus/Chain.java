@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
@@ -21,13 +22,16 @@ public final class Chain {
     private record Link(Position position, boolean endsRun) {}
 
     /** The roster in force from {@code index} on, and the entry that set it, or null for the founding roster. */
-    record Reign(long index, Roster roster, @Nullable Control control) {
-        static Reign of(Entry entry, Control control) {
-            return new Reign(entry.index(), control.roster(), control);
+    record Reign(long index, Roster roster, @Nullable Control control, int leader, long leaderKeyFloor) {
+        static Reign founding(List<Integer> voters) {
+            return new Reign(0, Roster.founding(voters), null, 0, KeyRank.NONE_VALID);
         }
 
-        int leader() {
-            return control == null ? 0 : control.proof().ballot().candidate();
+        static Reign of(Entry entry, Control control) {
+            int leader = control.proof().ballot().candidate();
+            Roster.Member seat = control.roster().member(leader);
+            return new Reign(entry.index(), control.roster(), control, leader,
+                    seat == null ? KeyRank.NONE_VALID : seat.keyFloor());
         }
     }
 
@@ -42,6 +46,10 @@ public final class Chain {
     private Position last;
     private Position synced;
     private Reign reign;
+    /** Copies of what is above, each of which saves a cache miss for every message. */
+    private long committedIndex;
+    private long lastIndex;
+    private Reign committedReign;
     private @Nullable Tip tip;
     private int truncations;
 
@@ -56,10 +64,13 @@ public final class Chain {
                 last = position;
             }
         }
-        reigns.add(new Reign(0, Roster.founding(Objects.requireNonNull(host.membership().voters(shard, 0))), null));
+        reigns.add(Reign.founding(Objects.requireNonNull(host.membership().voters(shard, 0))));
         saved.controls().forEach(entry -> reigns.add(Reign.of(entry, (Control) entry.body())));
-        retireReigns();
+        committedIndex = committed.index();
+        lastIndex = last.index();
         reign = reigns.getLast();
+        committedReign = reigns.getFirst();
+        retireReigns();
         synced = last;
         tip = saved.tip();
     }
@@ -70,6 +81,14 @@ public final class Chain {
 
     public Position last() {
         return last;
+    }
+
+    long committedIndex() {
+        return committedIndex;
+    }
+
+    long lastIndex() {
+        return lastIndex;
     }
 
     Position synced() {
@@ -95,15 +114,18 @@ public final class Chain {
     }
 
     Reign committedReign() {
-        return reigns.getFirst();
+        return committedReign;
     }
 
     boolean rosterIsCommitted() {
-        return reigns.size() == 1;
+        return reign.index <= committedIndex;
     }
 
     /** The reign in force after the entry at {@code index}, which is not below the commit. */
     Reign reignAt(long index) {
+        if (reign.index <= index) {
+            return reign;
+        }
         int at = reigns.size() - 1;
         while (reigns.get(at).index > index) {
             at--;
@@ -112,10 +134,13 @@ public final class Chain {
     }
 
     public @Nullable Position position(long index) {
-        if (index > committed.index()) {
-            return index > last.index() ? null : link(index).position;
+        if (index == lastIndex) {
+            return last;
         }
-        if (index == committed.index()) {
+        if (index > committedIndex) {
+            return index > lastIndex ? null : link(index).position;
+        }
+        if (index == committedIndex) {
             return committed;
         }
         return index == 0 ? Position.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
@@ -127,14 +152,14 @@ public final class Chain {
 
     /** Whether the log may be cut after this index, which is at most the last. */
     boolean canCutAfter(long index) {
-        return index == committed.index() || (index > committed.index() && link(index).endsRun);
+        return index == committedIndex || (index > committedIndex && link(index).endsRun);
     }
 
     /** Adds a run in place of any entries from its first index on; {@code whenSynced} runs if it is still there. */
     void append(Run run, Runnable whenSynced) {
         long before = run.first().index() - 1;
-        Invariant.check(before <= last.index() && canCutAfter(before), "a run starts where another ends");
-        if (before < last.index()) {
+        Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
+        if (before < lastIndex) {
             cutAfter(before);
         }
         Entry end = run.last();
@@ -147,6 +172,7 @@ public final class Chain {
         }
         Position position = end.position();
         last = position;
+        lastIndex = position.index();
         tip = run.tip();
         host.append(run);
         int truncationsThen = truncations;
@@ -161,26 +187,29 @@ public final class Chain {
 
     private void cutAfter(long index) {
         truncations++;
-        links.subList(start + (int) (index - committed.index()), links.size()).clear();
+        links.subList(start + (int) (index - committedIndex), links.size()).clear();
         reigns.removeIf(dropped -> dropped.index > index);
         reign = reigns.getLast();
+        lastIndex = index;
+        last = index == committedIndex ? committed : link(index).position;
         if (synced.index() > index) {
-            synced = Objects.requireNonNull(position(index));
+            synced = last;
         }
     }
 
     /** Commits every whole run through {@code index}, and returns whether that is news. */
     boolean commit(long index) {
         long end = index;
-        while (end > committed.index() && !link(end).endsRun) {
+        while (end > committedIndex && !link(end).endsRun) {
             end--;
         }
-        if (end <= committed.index()) {
+        if (end <= committedIndex) {
             return false;
         }
         Position position = link(end).position;
-        start += (int) (end - committed.index());
+        start += (int) (end - committedIndex);
         committed = position;
+        committedIndex = end;
         if (start == links.size()) {
             links.clear();
             start = 0;
@@ -193,12 +222,13 @@ public final class Chain {
     }
 
     private void retireReigns() {
-        while (reigns.size() > 1 && reigns.get(1).index <= committed.index()) {
+        while (committedReign.index < reign.index && reigns.get(1).index <= committedIndex) {
             reigns.removeFirst();
+            committedReign = reigns.getFirst();
         }
     }
 
     private Link link(long index) {
-        return links.get(start + (int) (index - committed.index() - 1));
+        return links.get(start + (int) (index - committedIndex - 1));
     }
 }

@@ -102,7 +102,7 @@ final class Checkpoints {
         if (chain.committedRoster().generation() < claim.generation() || !chain.holds(position)) {
             return false;
         }
-        return position.index() <= chain.committed().index() || (replica.voice().standing() == Standing.SURE
+        return position.index() <= chain.committedIndex() || (replica.voice().standing() == Standing.SURE
                 && position.term() == replica.term() && position.index() <= chain.synced().index()
                 && chain.roster().electorate().equals(new Electorate(claim.generation(), claim.generation())));
     }

@@ -44,7 +44,7 @@ final class Feeder {
         host = replica.host;
         chain = replica.chain;
         boot = host.peers().boot(node);
-        sent = chain.last().index();
+        sent = chain.lastIndex();
         probe();
     }
 
@@ -82,7 +82,7 @@ final class Feeder {
         long after = held ? ack.synced().index() : ack.resendAfter();
         // Each run that was in flight when the gap opened brings the same request.
         boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.resendAfter();
-        if (ack.resendAfter() >= 0 && after <= chain.last().index() && !repeat) {
+        if (ack.resendAfter() >= 0 && after <= chain.lastIndex() && !repeat) {
             sent = after;
             divergedTerm = held ? 0 : ack.synced().term();
             rewoundTo = after;
@@ -92,7 +92,7 @@ final class Feeder {
     }
 
     private void load() {
-        if (loading || sent >= chain.last().index() || !host.peers().healthy(node)) {
+        if (loading || sent >= chain.lastIndex() || !host.peers().healthy(node)) {
             return;
         }
         loading = true;
@@ -113,7 +113,7 @@ final class Feeder {
     }
 
     private void prove() {
-        Position position = chain.position(Math.min(matched, chain.committed().index()));
+        Position position = chain.position(Math.min(matched, chain.committedIndex()));
         if (position != null && position.index() > 0) {
             proving = true;
             replica.checkpoint(position, checkpoint -> {
@@ -133,11 +133,11 @@ final class Feeder {
             boot = host.peers().boot(node);
             voice = null;
             matched = 0;
-            sent = chain.last().index();
+            sent = chain.lastIndex();
             probe();
         }
         load();
-        boolean settled = matched == chain.last().index() && voice != null && voice.standing() == Standing.SURE;
+        boolean settled = matched == chain.lastIndex() && voice != null && voice.standing() == Standing.SURE;
         if (!settled && !loading && host.now() - activeAt > host.resendAfter() && host.peers().hasRoom(node)) {
             probe();
         }
@@ -159,7 +159,7 @@ final class Feeder {
 
     /** Holds the newest roster, and nearly all that is committed. */
     boolean isNear() {
-        return matched >= chain.reign().index() && matched + NEAR_ENTRIES >= chain.committed().index();
+        return matched >= chain.reign().index() && matched + NEAR_ENTRIES >= chain.committedIndex();
     }
 
     /** Healthy, sure and near: fit to lead, or to be counted on in a new majority. */

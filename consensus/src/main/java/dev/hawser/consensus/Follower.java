@@ -40,7 +40,7 @@ final class Follower implements Role {
     @Nullable
     Rejection onAppend(Peer from, Message.Append append) {
         List<Run> runs = append.runs();
-        if (runs.getFirst().first().index() > chain.last().index() + 1) {
+        if (runs.getFirst().first().index() > chain.lastIndex() + 1) {
             askResend(agreed());
             return null;
         }
@@ -63,7 +63,7 @@ final class Follower implements Role {
         for (Run run : fresh) {
             replica.append(run);
         }
-        if (chain.last().index() - Math.max(chain.committed().index(), proofAskedAt) > LONG_TAIL) {
+        if (chain.lastIndex() - Math.max(chain.committedIndex(), proofAskedAt) > LONG_TAIL) {
             askProof();
         }
         return null;
@@ -73,10 +73,10 @@ final class Follower implements Role {
         Entry first = runs.getFirst().first();
         Position before = chain.position(first.index() - 1);
         if (before == null || !first.follows(before)) {
-            askResend(agreed() < first.index() - 1 ? agreed() : chain.committed().index());
+            askResend(agreed() < first.index() - 1 ? agreed() : chain.committedIndex());
             return Rejection.BROKEN_CHAIN;
         }
-        if (first.index() <= chain.last().index()) {
+        if (first.index() <= chain.lastIndex()) {
             Rejection conflict = checkReplacement(from, runs);
             if (conflict != null) {
                 return conflict;
@@ -147,8 +147,8 @@ final class Follower implements Role {
 
     private long agreed() {
         return chain.last().term() == replica.term()
-                ? chain.last().index()
-                : Math.max(agreed, chain.committed().index());
+                ? chain.lastIndex()
+                : Math.max(agreed, chain.committedIndex());
     }
 
     private void askResend(long after) {
@@ -163,7 +163,7 @@ final class Follower implements Role {
     }
 
     private void askProof() {
-        proofAskedAt = chain.last().index();
+        proofAskedAt = chain.lastIndex();
         host.send(replica.leader(), replica.ack(-1, true, 0));
     }
 
@@ -186,8 +186,8 @@ final class Follower implements Role {
 
     @Override
     public boolean tick() {
-        long commit = chain.committed().index();
-        if (commit != commitSeen || commit == chain.last().index()) {
+        long commit = chain.committedIndex();
+        if (commit != commitSeen || commit == chain.lastIndex()) {
             commitSeen = commit;
             commitSeenAt = host.now();
         } else if (host.now() - commitSeenAt > host.resendAfter() && isLed()) {

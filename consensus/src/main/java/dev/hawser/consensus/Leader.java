@@ -32,6 +32,8 @@ final class Leader implements Role {
 
     private Position head;
     private boolean ready;
+    /** Whether the roster is part of the way through a move. */
+    private boolean changing;
     private boolean rosterDue = true;
     private boolean reviewLater;
     private long plannedAtVersion;
@@ -119,6 +121,7 @@ final class Leader implements Role {
 
     private void matchFeedersToRoster() {
         Roster roster = chain.roster();
+        changing = roster.target() != roster.generation();
         feeders.removeIf(feeder -> roster.member(feeder.node) == null);
         for (Roster.Member member : roster.members()) {
             if (member.node() != host.self() && feeder(member.node()) == null) {
@@ -143,8 +146,7 @@ final class Leader implements Role {
             return;
         }
         feeder.onAck(ack, held);
-        Roster roster = chain.roster();
-        if (ack.voice().standing() != Standing.SURE || roster.target() != roster.generation()) {
+        if (ack.voice().standing() != Standing.SURE || changing) {
             reviewRoster();
         }
         if (successor != 0) {
@@ -161,7 +163,7 @@ final class Leader implements Role {
     }
 
     void onCommit() {
-        if (chain.rosterIsCommitted() && chain.roster().target() != chain.roster().generation()) {
+        if (changing && chain.rosterIsCommitted()) {
             reviewRoster();
         }
         becomeReady();

@@ -38,24 +38,6 @@ final class Quorum {
         };
     }
 
-    /** For acks: everyone is present only as the incarnation that the roster seats. */
-    boolean acknowledges(IntFunction<@Nullable Voice> voiceOf, Peers peers) {
-        int sure = 0;
-        int present = 0;
-        int blank = 0;
-        List<Roster.Member> members = roster.members();
-        for (int seat = 0; seat < members.size(); seat++) {
-            Roster.Member member = members.get(seat);
-            Voice voice = voiceOf.apply(member.node());
-            if (voice != null) {
-                sure |= counts(member, voice, peers) ? 1 << seat : 0;
-                present |= voice.nonce() == member.nonce() ? 1 << seat : 0;
-                blank |= voice.standing() == Standing.BLANK ? 1 << seat : 0;
-            }
-        }
-        return isMajority(sure) || (isEveryone(present) && isMajority(~blank));
-    }
-
     /** For reads: only a sure majority will do. */
     boolean confirms(IntFunction<@Nullable Voice> voiceOf, Peers peers) {
         return isMajority(seats(member -> {
@@ -76,7 +58,7 @@ final class Quorum {
             return sure;
         }
         List<Vote> blank = valid.stream().filter(vote -> vote.voice().standing() == Standing.BLANK).toList();
-        return isEveryone(seatsOfVotes(valid)) && isMajority(~seatsOfVotes(blank)) ? valid : null;
+        return isEveryone(seatsOfVotes(valid), seatsOfVotes(blank)) ? valid : null;
     }
 
     boolean isMajority(IntPredicate nodes) {
@@ -84,16 +66,16 @@ final class Quorum {
     }
 
     boolean isEveryone(IntPredicate nodes) {
-        return isEveryone(seats(member -> nodes.test(member.node())));
+        return isEveryone(seats(member -> nodes.test(member.node())), 0);
     }
 
-    private boolean isMajority(int seats) {
+    boolean isMajority(int seats) {
         return Integer.bitCount(seats & voters) > Integer.bitCount(voters) / 2
                 && Integer.bitCount(seats & incoming) > Integer.bitCount(incoming) / 2;
     }
 
-    private boolean isEveryone(int seats) {
-        return ((voters | incoming) & ~seats) == 0;
+    boolean isEveryone(int seats, int blank) {
+        return ((voters | incoming) & ~seats) == 0 && isMajority(~blank);
     }
 
     private int seatsOfVotes(List<Vote> votes) {

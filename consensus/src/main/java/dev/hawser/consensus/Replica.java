@@ -33,8 +33,6 @@ public final class Replica {
     final Host host;
     final Observer observer;
     final Chain chain;
-    final Checkpoints checkpoints = new Checkpoints(this);
-    private final ReadRounds reads = new ReadRounds(this);
     private final Runnable onSynced = this::synced;
 
     private Promise promise;
@@ -42,7 +40,10 @@ public final class Replica {
     private Voice voice;
     private Role role;
     private Tally tally;
-    private Quorum quorum;
+    private int leader;
+    /** Made when first needed, so that most commits have nothing to look at here. */
+    private @Nullable Checkpoints checkpoints;
+    private @Nullable ReadRounds reads;
     /** The key, and all older ones of that node, caught signing two entries for one place. */
     private @Nullable Peer distrusted;
     private boolean flushAsked;
@@ -62,8 +63,8 @@ public final class Replica {
         }
         term = promise.term();
         voice = new Voice(nonce, promise.blank() ? Standing.BLANK : Standing.UNSURE);
-        tally = new Tally(chain);
-        quorum = new Quorum(chain.roster());
+        leader = promise.leader();
+        tally = new Tally(chain, host.peers());
         role = new Follower(this, null);
     }
 
@@ -84,8 +85,8 @@ public final class Replica {
                 host.send(from.node(), ack(-1, false, probe.id()));
                 yield null;
             }
-            case Message.AskAttest ask -> checkpoints.onAsk(from.node(), ask.claim());
-            case Message.Attest attest -> checkpoints.onAttest(attest.claim(), attest.seal());
+            case Message.AskAttest ask -> checkpoints().onAsk(from.node(), ask.claim());
+            case Message.Attest attest -> checkpoints().onAttest(attest.claim(), attest.seal());
             case Message.Proven proven -> onProven(proven.checkpoint().claim().position());
             default -> Rejection.MALFORMED;
         };
@@ -114,19 +115,19 @@ public final class Replica {
         }
         Position synced = ack.synced();
         boolean ofThisTerm = synced.term() == term;
-        boolean ahead = synced.index() > chain.last().index();
-        boolean news = synced.index() > chain.committed().index();
+        boolean ahead = synced.index() > chain.lastIndex();
+        boolean news = synced.index() > chain.committedIndex();
         boolean held = (news || role instanceof Leader) && chain.holds(synced);
-        if (role instanceof Leader leader) {
+        if (role instanceof Leader leading) {
             if (ofThisTerm && !held) {
-                leader.resend(from, ack, false);
+                leading.resend(from, ack, false);
                 return Rejection.FALSE_ACK;
             }
-            leader.onAck(from, ack, held);
+            leading.onAck(from, ack, held);
         } else if (ofThisTerm && news && !ahead && !held && chain.last().term() == term) {
             return Rejection.FALSE_ACK;
         }
-        if (ofThisTerm && news && chain.roster().member(from) != null) {
+        if (ofThisTerm && news && tally.isMember(from)) {
             if (held) {
                 tally.matched(from, synced.index(), ack.voice());
                 deriveCommit();
@@ -134,7 +135,7 @@ public final class Replica {
                 tally.ahead(from, ack);
             }
         }
-        if (ack.echo() != 0) {
+        if (ack.echo() != 0 && reads != null) {
             reads.onEcho(from, ack);
         }
         return null;
@@ -174,13 +175,14 @@ public final class Replica {
     void adopt(TermProof proof, int votedFor) {
         if (proof.ballot().term() > term) {
             term = proof.ballot().term();
-            tally = new Tally(chain);
+            tally = new Tally(chain, host.peers());
         }
         save(new Promise(proof, votedFor, promise.blank()));
     }
 
     void save(Promise changed) {
         promise = changed;
+        leader = changed.leader();
         host.save(shard, changed);
     }
 
@@ -190,7 +192,7 @@ public final class Replica {
     }
 
     private @Nullable Rejection onProven(Position position) {
-        if (position.index() <= chain.last().index() && chain.holds(position)) {
+        if (position.index() <= chain.lastIndex() && chain.holds(position)) {
             commit(position.index());
         }
         return null;
@@ -198,15 +200,13 @@ public final class Replica {
 
     /** Adds a checked run to the log. */
     void append(Run run) {
-        Roster before = chain.roster();
-        long lastBefore = chain.last().index();
+        Chain.Reign before = chain.reign();
+        boolean replaces = run.first().index() <= chain.lastIndex();
         chain.append(run, onSynced);
-        if (run.first().index() <= lastBefore) {
-            tally = new Tally(chain);
-        }
-        if (run.first().body() instanceof Control || run.first().index() <= lastBefore) {
-            quorum = new Quorum(chain.roster());
-            if (before.seats(host.self(), voice.nonce()) && !chain.roster().seats(host.self(), voice.nonce())) {
+        if (replaces || run.first().body() instanceof Control) {
+            tally = replaces ? new Tally(chain, host.peers()) : tally.reseated();
+            if (before.roster().seats(host.self(), voice.nonce())
+                    && !chain.roster().seats(host.self(), voice.nonce())) {
                 giveUpSeat();
             }
         }
@@ -229,8 +229,7 @@ public final class Replica {
         }
         ackSoon();
         countOwnAck();
-        checkpoints.answerDeferred();
-        reviewStanding();
+        reviewWaiting();
     }
 
     private void countOwnAck() {
@@ -241,19 +240,34 @@ public final class Replica {
     }
 
     private void deriveCommit() {
-        commit(tally.committable(quorum, host.peers()));
+        commit(tally.committable());
     }
 
     private void commit(long index) {
         if (chain.commit(index)) {
             observer.committed(chain.committed());
-            reviewStanding();
-            reads.review();
-            checkpoints.answerDeferred();
-            if (role instanceof Leader leader) {
-                leader.onCommit();
+            reviewWaiting();
+            if (role instanceof Leader leading) {
+                leading.onCommit();
             }
         }
+    }
+
+    private void reviewWaiting() {
+        reviewStanding();
+        if (reads != null) {
+            reads.review();
+        }
+        if (checkpoints != null) {
+            checkpoints.answerDeferred();
+        }
+    }
+
+    private Checkpoints checkpoints() {
+        if (checkpoints == null) {
+            checkpoints = new Checkpoints(this);
+        }
+        return checkpoints;
     }
 
     private void reviewStanding() {
@@ -311,17 +325,19 @@ public final class Replica {
             return;
         }
         flushAsked = false;
-        if (role instanceof Leader leader) {
-            leader.flush();
+        if (role instanceof Leader leading) {
+            leading.flush();
         }
-        reads.flush();
+        if (reads != null) {
+            reads.flush();
+        }
         if (ackOwed) {
             ackOwed = false;
             Ack ack = ack(-1, false, 0);
             broadcast(ack);
             // A replica far behind has yet to read the roster that names its leader.
-            if (leader() != 0 && chain.roster().member(leader()) == null) {
-                host.send(leader(), ack);
+            if (leader != 0 && !tally.isMember(leader)) {
+                host.send(leader, ack);
             }
         }
     }
@@ -331,9 +347,9 @@ public final class Replica {
     }
 
     void broadcast(Message message) {
-        for (Roster.Member member : chain.roster().members()) {
-            if (member.node() != host.self()) {
-                host.send(member.node(), message);
+        for (int seat = 0; seat < tally.members(); seat++) {
+            if (tally.member(seat) != host.self()) {
+                host.send(tally.member(seat), message);
             }
         }
     }
@@ -341,8 +357,12 @@ public final class Replica {
     /** Runs the timers, and returns whether they need to run again soon. */
     public boolean tick() {
         reviewStanding();
-        reads.tick();
-        checkpoints.tick();
+        if (reads != null) {
+            reads.tick();
+        }
+        if (checkpoints != null) {
+            checkpoints.tick();
+        }
         return role.tick();
     }
 
@@ -350,12 +370,12 @@ public final class Replica {
     public void close() {
         closed = true;
         role = new Follower(this, null);
-        checkpoints.abandon();
+        checkpoints().abandon();
     }
 
     /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */
     public boolean takesProposals() {
-        return role instanceof Leader leader && leader.takesProposals();
+        return role instanceof Leader leading && leading.takesProposals();
     }
 
     /** Gives a batch its place. It is committed only if {@link Chain#holds} that position once the commit passes it. */
@@ -366,12 +386,15 @@ public final class Replica {
 
     /** Runs the task once this replica has committed everything committed anywhere before this call, or never. */
     public void whenFresh(Runnable task) {
+        if (reads == null) {
+            reads = new ReadRounds(this);
+        }
         reads.add(task);
     }
 
     /** Gathers a checkpoint on a position that is committed here. The result is null if no majority signed in time. */
     public void checkpoint(Position position, Consumer<@Nullable Checkpoint> then) {
-        checkpoints.gather(position, then);
+        checkpoints().gather(position, then);
     }
 
     void distrust(Seal seal) {
@@ -384,8 +407,7 @@ public final class Replica {
 
     /** The proven leader of the current term, which may since have died, or 0. */
     public int leader() {
-        TermProof proof = promise.proof();
-        return proof != null && proof.ballot().binding() ? proof.ballot().candidate() : 0;
+        return leader;
     }
 
     public boolean leads() {
@@ -410,7 +432,7 @@ public final class Replica {
 
     /** Whether enough members can be reached for the shard to have a leader on this side of any partition. */
     public boolean reachesMajority() {
-        return quorum.isMajority(host.peers()::reachable);
+        return quorum().isMajority(host.peers()::reachable);
     }
 
     public long term() {
@@ -434,6 +456,6 @@ public final class Replica {
     }
 
     Quorum quorum() {
-        return quorum;
+        return tally.quorum();
     }
 }

@@ -29,7 +29,7 @@ final class Succession {
         if (run.seal().node() != leader) {
             return Rejection.NOT_LEADER;
         }
-        if (!reign.roster().honours(run.seal())) {
+        if (opensTerm ? !reign.roster().honours(run.seal()) : run.seal().signer().rank() < reign.leaderKeyFloor()) {
             return Rejection.RETIRED_KEY;
         }
         if (control == null) {

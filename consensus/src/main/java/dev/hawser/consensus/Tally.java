@@ -1,103 +1,160 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.message.Message.Ack;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The members' acks of the current term's entries. Every replica keeps one, and derives the commit from it. */
+/**
+ * The members' acks of the current term's entries. Every replica keeps one, and derives the commit from it. A node
+ * counts five acks for each entry, over thousands of replicas, so the seats lie in one array, in the roster's order:
+ * as objects, their cache misses were a third of the event loop's time.
+ */
 final class Tally {
-    private static final class Seat {
-        final int node;
-        /** The newest ack whose hash is in this replica's log. */
-        long index;
-        @Nullable
-        Voice voice;
-        /** Acks of entries that have not arrived here. With only the newest, a slow replica would never match one. */
-        @Nullable
-        Ack oldestAhead;
-        @Nullable
-        Ack newestAhead;
+    /** A seat's words: its node and seated nonce, then the index, nonce and weight of its newest matched ack. */
+    private static final int NODE = 0;
+    private static final int SEATED_NONCE = 1;
+    private static final int INDEX = 2;
+    private static final int NONCE = 3;
+    private static final int WEIGHT = 4;
+    private static final int WORDS = 5;
 
-        Seat(int node) {
-            this.node = node;
-        }
-    }
+    /** A weight is the ack's standing, raised to this if a vouch for it has been checked. */
+    private static final long VOUCH_CHECKED = Standing.values().length;
+
+    /** Acks of entries that have not arrived. With only the newest, a slow replica would never match one. */
+    private record Ahead(Ack oldest, @Nullable Ack newest) {}
 
     private final Chain chain;
-    private final List<Seat> seats = new ArrayList<>(5);
-    private final IntFunction<@Nullable Voice> voiceOfHolder = this::voiceOfHolder;
-    private long wanted;
+    private final Peers peers;
+    private final Quorum quorum;
+    private final long[] seats;
+    private @Nullable Map<Integer, Ahead> ahead;
 
-    Tally(Chain chain) {
+    /** Starts with no acks, for the chain's newest roster. */
+    Tally(Chain chain, Peers peers) {
         this.chain = chain;
+        this.peers = peers;
+        List<Roster.Member> members = chain.roster().members();
+        seats = new long[members.size() * WORDS];
+        for (int seat = 0; seat < members.size(); seat++) {
+            seats[seat * WORDS + NODE] = members.get(seat).node();
+            seats[seat * WORDS + SEATED_NONCE] = members.get(seat).nonce();
+        }
+        quorum = new Quorum(chain.roster());
+    }
+
+    /** The same acks, counted in the chain's newest roster. */
+    Tally reseated() {
+        Tally next = new Tally(chain, peers);
+        for (int from = 0; from < seats.length; from += WORDS) {
+            int to = next.find((int) seats[from + NODE]);
+            if (to >= 0) {
+                System.arraycopy(seats, from + INDEX, next.seats, to + INDEX, WORDS - INDEX);
+            }
+        }
+        next.ahead = ahead;
+        return next;
+    }
+
+    Quorum quorum() {
+        return quorum;
+    }
+
+    int members() {
+        return seats.length / WORDS;
+    }
+
+    int member(int seat) {
+        return (int) seats[seat * WORDS + NODE];
+    }
+
+    boolean isMember(int node) {
+        return find(node) >= 0;
     }
 
     /** Records a node's ack of an entry that this replica holds. */
     void matched(int node, long index, Voice voice) {
-        Seat seat = seat(node);
-        Voice known = seat.voice;
-        if (known == null || known.nonce() != voice.nonce() || index > seat.index
-                || (index == seat.index && voice.standing().compareTo(known.standing()) > 0)) {
-            seat.index = index;
-            seat.voice = voice;
+        int at = find(node);
+        long weight = voice.standing() == Standing.VOUCHED && peers.vouched(node, voice.nonce())
+                ? VOUCH_CHECKED
+                : voice.standing().ordinal();
+        if (at >= 0 && (seats[at + NONCE] != voice.nonce() || index >= seats[at + INDEX])) {
+            seats[at + INDEX] = index;
+            seats[at + NONCE] = voice.nonce();
+            seats[at + WEIGHT] = weight;
         }
     }
 
     /** Keeps an ack of an entry past the end of this log. It counts for nothing until that entry arrives. */
     void ahead(int node, Ack ack) {
-        Seat seat = seat(node);
-        if (seat.oldestAhead == null || ack.synced().index() <= seat.oldestAhead.synced().index()) {
-            seat.oldestAhead = ack;
-        } else {
-            seat.newestAhead = ack;
+        if (ahead == null) {
+            ahead = new TreeMap<>();
         }
+        ahead.merge(node, new Ahead(ack, null), (kept, _) -> ack.synced().index() <= kept.oldest.synced().index()
+                ? new Ahead(ack, kept.newest)
+                : new Ahead(kept.oldest, ack));
     }
 
     /** Compares the kept acks with the entries that have arrived since. */
     void catchUp() {
-        for (Seat seat : seats) {
-            while (seat.oldestAhead != null && seat.oldestAhead.synced().index() <= chain.last().index()) {
-                Ack ack = seat.oldestAhead;
-                seat.oldestAhead = seat.newestAhead;
-                seat.newestAhead = null;
-                if (chain.holds(ack.synced())) {
-                    matched(seat.node, ack.synced().index(), ack.voice());
+        Map<Integer, Ahead> kept = ahead;
+        if (kept != null) {
+            ahead = null;
+            kept.forEach((node, acks) -> {
+                reconsider(node, acks.oldest);
+                if (acks.newest != null) {
+                    reconsider(node, acks.newest);
                 }
-            }
+            });
+        }
+    }
+
+    private void reconsider(int node, Ack ack) {
+        if (ack.synced().index() > chain.lastIndex()) {
+            ahead(node, ack);
+        } else if (chain.holds(ack.synced())) {
+            matched(node, ack.synced().index(), ack.voice());
         }
     }
 
     /** The highest index that a quorum holds, or the present commit. */
-    long committable(Quorum quorum, Peers peers) {
-        long best = chain.committed().index();
-        for (Seat seat : seats) {
-            if (seat.index > best) {
-                wanted = seat.index;
-                best = quorum.acknowledges(voiceOfHolder, peers) ? wanted : best;
+    long committable() {
+        long best = chain.committedIndex();
+        for (int at = 0; at < seats.length; at += WORDS) {
+            if (seats[at + INDEX] > best && isHeld(seats[at + INDEX])) {
+                best = seats[at + INDEX];
             }
         }
         return best;
     }
 
-    private @Nullable Voice voiceOfHolder(int node) {
-        for (Seat seat : seats) {
-            if (seat.node == node) {
-                return seat.index >= wanted ? seat.voice : null;
+    private boolean isHeld(long index) {
+        int sure = 0;
+        int seated = 0;
+        int blank = 0;
+        for (int at = 0, bit = 1; at < seats.length; at += WORDS, bit <<= 1) {
+            if (seats[at + INDEX] >= index) {
+                long weight = seats[at + WEIGHT];
+                boolean isSeated = seats[at + NONCE] == seats[at + SEATED_NONCE];
+                sure |= (isSeated && weight == Standing.SURE.ordinal()) || weight == VOUCH_CHECKED ? bit : 0;
+                seated |= isSeated ? bit : 0;
+                blank |= weight == Standing.BLANK.ordinal() ? bit : 0;
             }
         }
-        return null;
+        return quorum.isMajority(sure) || quorum.isEveryone(seated, blank);
     }
 
-    private Seat seat(int node) {
-        for (Seat seat : seats) {
-            if (seat.node == node) {
-                return seat;
+    private int find(int node) {
+        for (int at = 0; at < seats.length; at += WORDS) {
+            if (seats[at + NODE] == node) {
+                return at;
             }
         }
-        seats.add(new Seat(node));
-        return seats.getLast();
+        return -1;
     }
 }

@@ -66,9 +66,6 @@ final class HostedShard implements Observer {
     public void committed(Position position) {
         loop.store.commit(id, position.index());
         committed = position.index();
-        if (answering && !replica.answers()) {
-            answering = false;
-        }
         if (leading || !commitWaits.isEmpty()) {
             loop.later(afterCommit);
         }

@@ -1,5 +1,6 @@
 package dev.hawser.storage;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.index.RunSummary;
 import dev.hawser.wire.WireReader;
@@ -8,8 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,8 @@ final class Catalog {
 
     final Hash cluster;
     final Census census;
-    private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+    /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
+    private volatile AtomicReferenceArray<@Nullable Replica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
     private final List<Long> notes;
     private int nextIncarnation;
@@ -56,41 +57,59 @@ final class Catalog {
         census = new Census(image.census);
         notes = new ArrayList<>(image.notes);
         nextIncarnation = image.nextIncarnation;
-        image.replicas.forEach(replica -> replicas.put(replica.shard(), new Replica(replica)));
+        image.replicas.forEach(replica -> put(replica.shard(), new Replica(replica)));
     }
 
     synchronized Image image(long address) {
-        return new Image(address, nextIncarnation, replicas.values().stream().map(Replica::image).toList(),
+        return new Image(address, nextIncarnation, replicas().stream().map(Replica::image).toList(),
                 new ArrayList<>(notes), census.image());
     }
 
     @Nullable
     Replica replica(int shard) {
-        return replicas.get(shard);
+        AtomicReferenceArray<@Nullable Replica> all = replicas;
+        return shard + 1 < all.length() ? all.get(shard + 1) : null;
     }
 
     Collection<Replica> replicas() {
-        return replicas.values();
+        List<Replica> present = new ArrayList<>();
+        for (int shard = Shards.DIRECTORY; shard + 1 < replicas.length(); shard++) {
+            Replica replica = replica(shard);
+            if (replica != null) {
+                present.add(replica);
+            }
+        }
+        return present;
+    }
+
+    private void put(int shard, @Nullable Replica replica) {
+        if (shard + 1 >= replicas.length()) {
+            AtomicReferenceArray<@Nullable Replica> larger = new AtomicReferenceArray<>(
+                    Integer.highestOneBit(shard + 1) * 2);
+            replicas().forEach(each -> larger.set(each.shard + 1, each));
+            replicas = larger;
+        }
+        replicas.set(shard + 1, replica);
     }
 
     Replica findOrCreate(int shard) {
-        Replica replica = replicas.get(shard);
+        Replica replica = replica(shard);
         return replica != null ? replica : adopt(shard, nextIncarnation);
     }
 
     /** The replica that a record names. It replaces an older one, whose drop must have been lost. */
     Replica adopt(int shard, int incarnation) {
-        Replica replica = replicas.get(shard);
+        Replica replica = replica(shard);
         if (replica == null || replica.incarnation != incarnation) {
             replica = Replica.empty(cluster, shard, incarnation);
-            replicas.put(shard, replica);
+            put(shard, replica);
             nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
         }
         return replica;
     }
 
     void drop(int shard) {
-        replicas.remove(shard);
+        put(shard, null);
     }
 
     /** {@code end} is the address after the run's record. */
@@ -100,7 +119,7 @@ final class Catalog {
     }
 
     void lostData() {
-        replicas.values().forEach(Replica::lostData);
+        replicas().forEach(Replica::lostData);
     }
 
     synchronized int noteCount() {

@@ -20,6 +20,11 @@ public record Promise(@Nullable TermProof proof, int votedFor, boolean blank) {
         return proof == null ? 0 : proof.ballot().term();
     }
 
+    /** The proven leader of the term, or 0. */
+    public int leader() {
+        return proof != null && proof.ballot().binding() ? proof.ballot().candidate() : 0;
+    }
+
     public Promise withBlank(boolean lostData) {
         return new Promise(proof, votedFor, lostData);
     }
