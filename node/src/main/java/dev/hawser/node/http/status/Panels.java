@@ -48,9 +48,7 @@ final class Panels {
         if (!leaderless.isEmpty()) {
             html.element("p", "No leader: " + Names.shards(leaderless) + ".", "class", "bad");
         }
-        html.note(displaced.isEmpty()
-                ? "Every leader is its shard's first choice."
-                : "Led by other than the first choice: " + Names.count(displaced.size(), "shard") + ".");
+        html.note("Shards led by other than their first choice: " + Html.number(displaced.size()) + ".");
         Map<Integer, List<Integer>> byCount = new TreeMap<>(Comparator.reverseOrder());
         nodes.stream().filter(node -> node.report() != null)
                 .forEach(node -> byCount.computeIfAbsent(node.leads(), _ -> new ArrayList<>()).add(node.id()));
@@ -129,7 +127,7 @@ final class Panels {
         }
         html.section("Rejected, by sender").note(tallies.isEmpty()
                 ? "No node has sent a frame that was rejected."
-                : "Frames only. A few stale or misrouted ones follow any election or move.");
+                : "Frames only. Stale and misrouted ones follow any election or move.");
         rejections(List.of("Sender", "Reason", "Count", "Rejected by"), tallies.values(), MOST_ROWS);
     }
 
