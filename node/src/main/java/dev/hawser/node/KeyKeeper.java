@@ -115,12 +115,14 @@ final class KeyKeeper {
 
     private void adopt(IssuedKey issued) throws IOException, RefusedException {
         if (keys.adopt(issued)) {
-            alarms.clear(PeerLinks.KEY_RETIRED);
             alarms.log("now using key " + KeyRank.epoch(issued.rank()) + " of authority "
                     + KeyRank.authority(issued.rank()));
             links.keysChanged();
             // Sealing with the new key retires the old one, which closes every link that still shows it.
-            links.afterRekeying(() -> engine.useSigner(keys.current().signer()));
+            links.afterRekeying(() -> {
+                alarms.clear(PeerLinks.KEY_RETIRED);
+                engine.useSigner(keys.current().signer());
+            });
         }
     }
 }

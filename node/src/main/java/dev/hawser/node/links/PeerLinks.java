@@ -224,7 +224,10 @@ public final class PeerLinks implements AutoCloseable {
     void greeted(Link link, Hello hello) {
         control(() -> {
             if (!hello.refusal().isEmpty()) {
-                host.alarm(hello.explainRefusal(link.peer.node()));
+                // The refusal of a key that has since been replaced is no news.
+                if (link.ownRank == keys.current().rank()) {
+                    host.alarm(hello.explainRefusal(link.peer.node()));
+                }
                 link.close();
             } else if (link.isOpen() && running() && !refuse(link, hello)) {
                 if (hello.lane() == Lane.PULSE) {
