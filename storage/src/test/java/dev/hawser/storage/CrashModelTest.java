@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrashModelTest {
     static LongStream seeds() {
         long first = Long.getLong("firstSeed", 0);
-        return LongStream.range(first, first + Long.getLong("seeds", 60));
+        LongStream onceFailed = LongStream.of(1055, 1603, 4153);
+        return LongStream.concat(onceFailed, LongStream.range(first, first + Long.getLong("seeds", 60)));
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,8 +28,9 @@ class RotModelTest {
             work.run(500);
             node.tick(work.random.nextInt(3));
             node.store.close();
+            boolean indexIsHarmed = false;
             for (int faults = work.random.nextInt(1, 4); faults > 0; faults--) {
-                harm(node.disk, work.random);
+                indexIsHarmed |= harm(node.disk, work.random).startsWith("index-");
             }
             node.start();
             while (!refill(work)) {
@@ -37,7 +39,8 @@ class RotModelTest {
             }
             work.checkHealthy();
             node.store.close();
-            if (work.random.nextBoolean()) {
+            // Rot that no lookup has met would fail the store in the next round, and with it that round's writes.
+            if (work.random.nextBoolean() || indexIsHarmed) {
                 node.disk.delete(Snapshot.FILE);
             }
             node.start();
@@ -48,13 +51,15 @@ class RotModelTest {
         }
     }
 
-    private static void harm(SimulatedDisk disk, SplittableRandom random) {
+    /** Returns the name of the file. */
+    private static String harm(SimulatedDisk disk, SplittableRandom random) {
         String name = disk.names().get(random.nextInt(disk.names().size()));
         switch (random.nextInt(8)) {
             case 0 -> disk.delete(name);
             case 1 -> disk.truncate(name, random.nextInt(disk.contents(name).length + 1));
-            default -> disk.flipRandomBit();
+            default -> name = Objects.requireNonNullElse(disk.flipRandomBit(), "");
         }
+        return name;
     }
 
     /** Plays the peers. Returns false if the store has found its index damaged and needs a restart. */

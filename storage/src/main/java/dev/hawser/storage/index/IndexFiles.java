@@ -109,10 +109,11 @@ public final class IndexFiles {
     public boolean planMerges(IntPredicate isLive) throws IOException {
         List<Table> tables = index.tables();
         for (int end = tables.size(); end >= mergeWidth; end--) {
-            // Levels never fall with age, so the oldest tables of one level are neighbours.
+            // Merging only a level's oldest tables keeps each level together, and the levels in order of age.
             int level = tables.get(end - 1).layout.level();
             List<Table> inputs = tables.subList(end - mergeWidth, end);
-            if (inputs.getFirst().layout.level() == level && !merges.containsKey(level)
+            boolean areOldest = end == tables.size() || tables.get(end).layout.level() > level;
+            if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)
                     && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
                 merges.put(level, new Merge(inputs, start(level + 1,
                         section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),

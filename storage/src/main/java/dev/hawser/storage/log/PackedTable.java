@@ -51,6 +51,14 @@ record PackedTable(Disk disk, Segment segment, int records, long end) {
                 high = middle;
             }
         }
+        // One damaged row can lead the search away from a sound one.
+        for (ByteBuffer rows = readAll(); rows.hasRemaining();) {
+            long found = rows.getLong();
+            int offset = rows.getInt();
+            if (found == address) {
+                return offset;
+            }
+        }
         return -1;
     }
 }
