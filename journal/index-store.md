@@ -33,7 +33,7 @@ a second with 16-byte events for 60 s, over 4 million streams, timed over the la
 
 The purpose-built index. RocksDB's better commit would take over half of the event loop's budget, and its threads and
 files cannot run on the simulated disk. Its writes could be moved to another thread, but reads would then need a table
-of what is still queued, which is most of a memtable; that was not built. The price is about 900 lines to maintain.
+of what is still queued, which is most of a memtable; that was not built. The price is about 1,100 lines to maintain.
 
 ## What was learned
 
