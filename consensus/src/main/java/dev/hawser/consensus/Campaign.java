@@ -23,8 +23,17 @@ final class Campaign {
     Campaign(Replica replica) {
         this.replica = replica;
         host = replica.host;
-        ballot = new Ballot(replica.shard, replica.term() + 1, false, host.self(), replica.voice().nonce(),
+        ballot = preBallot();
+    }
+
+    private Ballot preBallot() {
+        return new Ballot(replica.shard, replica.term() + 1, false, host.self(), replica.voice().nonce(),
                 replica.chain.last(), replica.chain.roster().electorate());
+    }
+
+    /** Whether this is still asking for pre-votes as a new campaign would, so that those on their way can count. */
+    boolean canGoOn() {
+        return ballot.equals(preBallot());
     }
 
     void start() {

@@ -63,6 +63,9 @@ public interface Host {
      */
     void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then);
 
+    /** Takes a place among the elections that this node runs at once, if one is free. */
+    boolean mayStand(boolean preferred);
+
     /** Whether a leader may hand a shard over now. Rationed, so that hundreds of shards do not pause together. */
     boolean mayHandOver();
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether the term's leader is still at work, and when to stand in its place. */
 final class Watch {
     private static final int MAX_BACKOFF_STEPS = 3;
+    private static final int MAX_TERM_BACKOFF_STEPS = 4;
 
     private final Replica replica;
     private final Host host;
@@ -33,7 +34,9 @@ final class Watch {
         heardAt = host.now();
         if (replica.term() > 0) {
             // An election may be under way, and its winner not yet in anyone's pulse.
-            holdUntil(host.now() + host.timing().failure() + jitter());
+            // Each term that ends without a leader doubles the wait, so a round fits in it however slow the nodes are.
+            long leaderless = Math.clamp(replica.term() - replica.chain.last().term() - 1, 0, MAX_TERM_BACKOFF_STEPS);
+            holdUntil(host.now() + withJitter(host.timing().failure() << leaderless));
         }
     }
 
@@ -72,7 +75,8 @@ final class Watch {
     void backed() {
         if (!yielded) {
             yielded = true;
-            holdUntil(host.now() + host.timing().retry() + rank() * host.timing().stagger());
+            long time = host.now() + host.timing().retry() + rank() * stagger();
+            holdUntil(waiting && standAt - time > 0 ? standAt : time);
         }
     }
 
@@ -96,10 +100,9 @@ final class Watch {
             return false;
         }
         if (!waiting) {
-            // Without a sure majority everyone must vote, which after a restart is slow, so the gaps are wider.
-            holdUntil(host.now() + rank() * (isSure() ? host.timing().stagger() : host.timing().failure()));
+            holdUntil(host.now() + rank() * stagger());
         }
-        if (host.now() - standAt >= 0) {
+        if (host.now() - standAt >= 0 && host.mayStand(rank() == 0)) {
             stand();
         }
         return failures < MAX_BACKOFF_STEPS;
@@ -130,8 +133,10 @@ final class Watch {
             return;
         }
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
-        holdUntil(host.now() + wait + jitter());
-        campaign = new Campaign(replica);
+        holdUntil(host.now() + withJitter(wait));
+        if (campaign == null || !campaign.canGoOn()) {
+            campaign = new Campaign(replica);
+        }
         campaign.start();
     }
 
@@ -171,7 +176,12 @@ final class Watch {
         standAt = time;
     }
 
-    private long jitter() {
-        return Math.floorMod(host.random(), host.timing().retry());
+    /** Without a sure majority everyone must vote, which after a restart is slow, so the gaps are wider. */
+    private long stagger() {
+        return isSure() ? host.timing().stagger() : host.timing().failure();
+    }
+
+    private long withJitter(long wait) {
+        return wait + Math.floorMod(host.random(), wait);
     }
 }

@@ -137,7 +137,7 @@ public final class Engine {
         door.tick();
         sync.tick();
         desk.tick();
-        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), loop.now());
+        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();

@@ -37,6 +37,7 @@ final class Flusher {
     private List<Runnable> afterSync = new ArrayList<>();
     private boolean unsent;
     private long syncedAt;
+    private long statementsSealed;
     private volatile Signer signer;
 
     Flusher(Loop loop, Signer signer) {
@@ -136,6 +137,7 @@ final class Flusher {
 
     private void sealAll() {
         int count = statements.size();
+        statementsSealed += count;
         for (int from = 0; from < count; from += STATEMENTS_PER_SEAL) {
             loop.counters.add(Counters.Kind.SEALS, 1);
             List<Seal> seals = signer.seal(statements.subList(from, Math.min(count, from + STATEMENTS_PER_SEAL)));
@@ -146,6 +148,10 @@ final class Flusher {
         // What those callbacks asked to have sealed waits for the next flush.
         statements.subList(0, count).clear();
         sealed.subList(0, count).clear();
+    }
+
+    long statementsSealed() {
+        return statementsSealed;
     }
 
     void completeSyncs() {

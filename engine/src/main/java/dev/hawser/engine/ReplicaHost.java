@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaHost implements Host, Peers {
     private static final int HAND_OVERS_PER_TICK = 16;
 
+    final CampaignWindow campaigns;
+
     private final Loop loop;
     private final Flusher flusher;
     private final Liveness liveness;
@@ -37,6 +39,7 @@ final class ReplicaHost implements Host, Peers {
         this.liveness = liveness;
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
+        campaigns = new CampaignWindow(timing.patience() / 2);
     }
 
     void tick() {
@@ -140,6 +143,11 @@ final class ReplicaHost implements Host, Peers {
     @Override
     public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
         catchUp.load(shard, node, from, pastTerm, then);
+    }
+
+    @Override
+    public boolean mayStand(boolean preferred) {
+        return campaigns.take(preferred, loop.now());
     }
 
     @Override

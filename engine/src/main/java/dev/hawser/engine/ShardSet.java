@@ -39,6 +39,7 @@ final class ShardSet {
     private volatile boolean anySure;
     private long versionSeen = -1;
     private int nextTurn;
+    private int firstRestless;
 
     ShardSet(Loop loop, Liveness liveness, ReplicaHost host, Repairs repairs) {
         this.loop = loop;
@@ -132,14 +133,21 @@ final class ShardSet {
             nextTurn = (nextTurn + 1) % hosted.size();
             stir(hosted.get(nextTurn).id);
         }
-        for (int bit = restless.nextSetBit(0); bit >= 0; bit = restless.nextSetBit(bit + 1)) {
+        // Those that go first get the places for elections and hand-overs, so the start moves round.
+        firstRestless = (firstRestless + CALM_REPLICAS_PER_TICK - 1) % byId.length();
+        tickRestless(firstRestless, byId.length());
+        tickRestless(0, firstRestless);
+        return !restless.isEmpty();
+    }
+
+    private void tickRestless(int from, int to) {
+        for (int bit = restless.nextSetBit(from); bit >= 0 && bit < to; bit = restless.nextSetBit(bit + 1)) {
             HostedShard shard = byId.get(bit);
             restless.clear(bit);
             if (shard != null && shard.tick()) {
                 restless.set(bit);
             }
         }
-        return !restless.isEmpty();
     }
 
     /** Has a replica's timers run at the next tick. */
@@ -157,7 +165,10 @@ final class ShardSet {
 
     void leadershipChanged(int id, boolean leads) {
         led.set(id + 1, leads);
-        loop.counters.add(Counters.Kind.ELECTIONS_WON, leads ? 1 : 0);
+        if (leads) {
+            loop.counters.add(Counters.Kind.ELECTIONS_WON, 1);
+            host.campaigns.won();
+        }
     }
 
     /** A copy that is safe to hand to another thread. */

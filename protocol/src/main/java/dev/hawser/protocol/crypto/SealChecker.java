@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies seals, paying for each enrolment and each flush's signature once. Thread-safe; one for each node. */
 public final class SealChecker {
-    private static final int REMEMBERED_SIGNATURES = 1024;
+    private static final int REMEMBERED_SIGNATURES = 4096;
 
     private record Checked(Hash root, Enrolment signer, byte[] signature) {}
 
