@@ -12,18 +12,26 @@ import java.util.Map;
 /**
  * Proves reads fresh. A follower can commit before its leader, so asking the leader is not enough. A round asks every
  * member for its last synced entry, and ends when this replica has committed as far as each of a sure majority. Any
- * earlier commit is in one of those logs. An inflated answer only makes its sender's voice useless.
+ * earlier commit is in one of those logs. An answer counts only if its hash is in this log, so a number that is too
+ * high or too low only makes its sender's voice useless.
  */
 final class ReadRounds {
-    private record Answer(Voice voice, Position synced) {}
+    private static final class Answer {
+        final Voice voice;
+        final Position synced;
+        boolean held;
+
+        Answer(Voice voice, Position synced) {
+            this.voice = voice;
+            this.synced = synced;
+        }
+    }
 
     private record Round(long id, long startedAt, Map<Integer, Answer> answers, List<Runnable> tasks) {}
 
     private final Replica replica;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>(1);
     private final List<Runnable> unasked = new ArrayList<>(0);
-    /** Ids count up from a random start, so that no answer to an earlier boot's question can match. */
-    private long lastId;
     private long askedAt;
 
     ReadRounds(Replica replica) {
@@ -37,28 +45,33 @@ final class ReadRounds {
 
     void flush() {
         if (!unasked.isEmpty()) {
-            lastId = lastId == 0 ? (replica.host.random() >>> 3) + 1 : lastId + 1;
-            Round round = new Round(lastId, replica.host.now(), new HashMap<>(), List.copyOf(unasked));
+            // Ids are random, so that no answer to an earlier question can pass for this one's.
+            Round round = new Round((replica.host.random() >>> 3) + 1, replica.host.now(), new HashMap<>(),
+                    List.copyOf(unasked));
             unasked.clear();
-            round.answers.put(replica.host.self(), new Answer(replica.voice(), replica.chain.synced()));
+            round.answers.put(replica.host.self(), ownAnswer());
             rounds.add(round);
             ask();
             review();
         }
     }
 
+    private Answer ownAnswer() {
+        return new Answer(replica.voice(), replica.chain.synced());
+    }
+
     private void ask() {
         askedAt = replica.host.now();
-        replica.broadcast(new Message.Probe(replica.shard, lastId));
+        replica.broadcast(new Message.Probe(replica.shard, rounds.getLast().id));
     }
 
     void onEcho(int from, Message.Ack ack) {
-        if (ack.echo() > lastId) {
-            return;
-        }
         Answer answer = new Answer(ack.voice(), ack.synced());
-        for (Round round : rounds) {
-            if (round.id <= ack.echo()) {
+        // An answer also serves the rounds that began before its own.
+        boolean served = false;
+        for (Round round : rounds.reversed()) {
+            served |= round.id == ack.echo();
+            if (served) {
                 round.answers.merge(from, answer, (first, later) -> first.voice.equals(later.voice) ? first : later);
             }
         }
@@ -74,7 +87,15 @@ final class ReadRounds {
     private boolean isProved(Round round) {
         return replica.quorum().confirms(node -> {
             Answer answer = round.answers.get(node);
-            return answer != null && replica.chain.committed().isAtLeast(answer.synced) ? answer.voice : null;
+            if (answer == null || !replica.chain.committed().isAtLeast(answer.synced)) {
+                return null;
+            }
+            answer.held = answer.held || replica.chain.holds(answer.synced);
+            if (!answer.held) {
+                // A lie, or a tail that has been overruled. The next answer takes its place.
+                round.answers.remove(node);
+            }
+            return answer.held ? answer.voice : null;
         }, replica.host.peers());
     }
 
@@ -84,6 +105,7 @@ final class ReadRounds {
             rounds.removeFirst();
         }
         if (!rounds.isEmpty() && host.now() - askedAt > host.resendAfter() / 2) {
+            rounds.forEach(round -> round.answers.putIfAbsent(host.self(), ownAnswer()));
             ask();
         }
     }
