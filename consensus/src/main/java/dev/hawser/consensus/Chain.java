@@ -185,6 +185,22 @@ public final class Chain {
         });
     }
 
+    /** The index before the run that holds an uncommitted entry. */
+    public long beforeRunOf(long index) {
+        long before = index - 1;
+        while (!canCutAfter(before)) {
+            before--;
+        }
+        return before;
+    }
+
+    /** The store keeps the lost entries until a run takes their place. */
+    void loseAfter(long index, @Nullable Tip newTip) {
+        cutAfter(index);
+        last = Objects.requireNonNull(position(index));
+        tip = newTip;
+    }
+
     private void cutAfter(long index) {
         truncations++;
         links.subList(start + (int) (index - committedIndex), links.size()).clear();

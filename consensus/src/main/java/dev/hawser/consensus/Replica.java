@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Ballot;
@@ -19,7 +20,6 @@ import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
-import dev.hawser.protocol.quorum.Vote;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +48,7 @@ public final class Replica {
     private @Nullable Peer distrusted;
     private boolean flushAsked;
     private boolean ackOwed;
+    private boolean clearingBlank;
     private boolean closed;
 
     /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
@@ -58,8 +59,10 @@ public final class Replica {
         chain = new Chain(shard, host, saved);
         promise = saved.promise();
         Control newest = chain.reign().control();
-        if (newest != null && chain.last().term() > promise.term()) {
-            promise = new Promise(newest.proof(), 0, promise.blank());
+        if (newest != null && chain.last().term() >= promise.term()) {
+            // After damage the saved promise may be older than the log, which then has the better proof.
+            int votedFor = chain.last().term() == promise.term() ? promise.votedFor() : 0;
+            promise = new Promise(newest.proof(), votedFor, promise.blank());
         }
         term = promise.term();
         voice = new Voice(nonce, promise.blank() ? Standing.BLANK : Standing.UNSURE);
@@ -157,19 +160,15 @@ public final class Replica {
         if (ballot.term() < term || (ballot.term() == term && (leader() != 0 || !ballot.binding()))) {
             return null;
         }
-        // Any later leader holds all that is committed here, so its voters and their keys are no older than these.
-        Roster roster = chain.committedRoster();
-        if (ballot.electorate().generation() < roster.generation()) {
-            return Rejection.NOT_MEMBER;
+        // Pre-votes for the next term can be cast before the newest roster reaches the voters. Those who took them
+        // can never come back, so this replica must follow.
+        boolean mayBeOlder = !ballot.binding() && ballot.term() == chain.committed().term() + 1;
+        Rejection rejection = mayBeOlder ? null : Succession.checkElectors(chain.committedRoster(), proof);
+        if (rejection == null) {
+            adopt(proof, ballot.term() == term ? promise.votedFor() : 0);
+            become(new Follower(this, null));
         }
-        for (Vote vote : proof.votes()) {
-            if (roster.member(vote.seal().node()) != null && !roster.honours(vote.seal())) {
-                return Rejection.RETIRED_KEY;
-            }
-        }
-        adopt(proof, ballot.term() == term ? promise.votedFor() : 0);
-        become(new Follower(this, null));
-        return null;
+        return rejection;
     }
 
     void adopt(TermProof proof, int votedFor) {
@@ -223,6 +222,22 @@ public final class Replica {
         speakAs(new Voice(host.random(), promise.blank() ? Standing.BLANK : Standing.UNSURE));
     }
 
+    /**
+     * Gives up an uncommitted tail that the disk has damaged, and with it the standing to count in a majority.
+     *
+     * @param tip of the entry at {@code index}, which ends a run
+     */
+    public void loseEntriesAfter(long index, @Nullable Tip tip) {
+        if (index < chain.last().index() && chain.canCutAfter(index)) {
+            become(new Follower(this, null));
+            chain.loseAfter(index, tip);
+            tally = new Tally(chain);
+            quorum = new Quorum(chain.roster());
+            save(promise.withBlank(true));
+            speakAs(new Voice(host.random(), Standing.BLANK));
+        }
+    }
+
     private void synced() {
         if (closed) {
             return;
@@ -271,7 +286,7 @@ public final class Replica {
     }
 
     private void reviewStanding() {
-        if (voice.standing() == Standing.SURE) {
+        if (voice.standing() == Standing.SURE || clearingBlank) {
             return;
         }
         Chain.Reign admitting = chain.committedReign();
@@ -279,9 +294,16 @@ public final class Replica {
                 && chain.synced().index() >= admitting.index()
                 && host.membership().version() >= admitting.control().directoryVersion()) {
             if (promise.blank()) {
+                // Once sure it may be made a voter, and one that restarted as blank could leave its set no quorum.
+                clearingBlank = true;
                 save(promise.withBlank(false));
+                host.afterSync(() -> {
+                    clearingBlank = false;
+                    synced();
+                });
+            } else {
+                speakAs(new Voice(voice.nonce(), Standing.SURE));
             }
-            speakAs(new Voice(voice.nonce(), Standing.SURE));
         }
     }
 

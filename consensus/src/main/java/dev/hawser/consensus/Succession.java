@@ -44,6 +44,16 @@ final class Succession {
         return isStep(reign.roster(), control.roster(), membership) ? null : Rejection.UNORDERED_ROSTER;
     }
 
+    /** Any later leader holds all that is committed, so its voters and their keys are no older than this roster's. */
+    static @Nullable Rejection checkElectors(Roster committed, TermProof proof) {
+        if (proof.ballot().electorate().generation() < committed.generation()) {
+            return Rejection.NOT_MEMBER;
+        }
+        boolean retired = proof.votes().stream().map(Vote::seal)
+                .anyMatch(seal -> committed.member(seal.node()) != null && !committed.honours(seal));
+        return retired ? Rejection.RETIRED_KEY : null;
+    }
+
     /** The roster of a term's first entry: the incarnations that elected the leader take their seats. */
     static Roster opening(Roster roster, List<Vote> votes) {
         Map<Integer, Long> nonces = new HashMap<>();

@@ -17,6 +17,8 @@ final class Watch {
     private @Nullable Campaign campaign;
     private long heardAt;
     private boolean dismissed;
+    private boolean resigned;
+    private long resignedAt;
     private boolean led;
     /** Whether {@code standAt} is set: there is no leader, and an election could be won. */
     private boolean waiting;
@@ -43,6 +45,10 @@ final class Watch {
     boolean isLed() {
         int leader = replica.leader();
         Peers peers = host.peers();
+        // A leader whose pulses still claim the shard long after it resigned did not mean it.
+        if (resigned && (host.now() - resignedAt < host.timing().patience() || !peers.leads(leader, replica.shard))) {
+            return false;
+        }
         return leader != 0 && leader != host.self() && !dismissed && peers.healthy(leader)
                 && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
@@ -57,7 +63,8 @@ final class Watch {
     }
 
     void leaderResigned(int successor) {
-        dismissLeader();
+        resigned = true;
+        resignedAt = host.now();
         noteLed(false);
         if (successor == host.self()) {
             stand();

@@ -52,7 +52,7 @@ public final class Engine {
     private final AtomicLong waitingFrameBytes = new AtomicLong();
 
     private volatile boolean founded;
-    private volatile @Nullable IssuedKey issuedKey;
+
     private long tickAt;
     private long secondAt;
     private long gatherUntil;
@@ -141,7 +141,7 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
-            shards.repairs.eachSecond();
+            shards.eachSecond();
             lookout.eachSecond();
         }
     }
@@ -151,13 +151,8 @@ public final class Engine {
         desk.answerApplied();
         loop.platform.connect(loop.directory.peersOf(loop.self()));
         loop.platform.directoryChanged();
-        IssuedKey issued = loop.directory.issuedKey(loop.self());
-        if (issued != null && !issued.equals(issuedKey)) {
-            flusher.afterSync(() -> {
-                issuedKey = issued;
-                loop.platform.directoryChanged();
-            });
-        }
+        long version = loop.directory.version();
+        flusher.afterSync(() -> liveness.directorySynced(version));
     }
 
     /** Takes one frame from a peer. The buffer is not kept. */
@@ -301,12 +296,9 @@ public final class Engine {
         return founded;
     }
 
-    /**
-     * The newest key ordered for this node, once that order is on this disk. If a power loss took the order from nodes
-     * that had taken up such keys, none could check the others' seals, which may be under an authority that it named.
-     */
+    /** The newest key ordered for this node that is safe to take up. {@link Platform#directoryChanged} announces it. */
     public @Nullable IssuedKey issuedKey() {
-        return issuedKey;
+        return lookout.issuedKey();
     }
 
     public void useSigner(Signer newer) {

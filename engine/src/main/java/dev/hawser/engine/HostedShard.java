@@ -146,6 +146,22 @@ final class HostedShard implements Observer {
                 + "; run `hawser keys revoke` for it. Evidence: " + evidence(run) + " " + evidence(held)));
     }
 
+    /**
+     * No peer has a copy of a damaged entry. If it is uncommitted, a leader can neither send it nor commit past it,
+     * and its longer log would win every election.
+     */
+    void giveUpOn(long damaged) {
+        Chain chain = replica.chain();
+        if (replica.leads() && damaged > committed && damaged <= chain.last().index()) {
+            long before = chain.beforeRunOf(damaged);
+            loop.<@Nullable Run>offload(() -> storedRun(before), kept -> {
+                if (!dropped && replica.leads() && (kept == null ? before == 0 : chain.holds(kept.last().position()))) {
+                    replica.loseEntriesAfter(before, kept == null ? null : kept.tip());
+                }
+            });
+        }
+    }
+
     private @Nullable Run storedRun(long index) {
         try {
             return loop.store.run(id, index);

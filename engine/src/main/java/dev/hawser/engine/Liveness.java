@@ -32,6 +32,7 @@ public final class Liveness {
     private volatile @Nullable Pulse[] view = new Pulse[0];
     private volatile Pulse own;
     private volatile long viewedAt;
+    private volatile long directoryVersion;
     private long excusedUntil;
     private long congestedUntil;
     private boolean congestion;
@@ -52,7 +53,7 @@ public final class Liveness {
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         return new Pulse(boot, said.healthy() && moving, said.congested(),
                 isRecent(heard.get(to), now) || of(to) != null,
-                loop.directory.version(), said.directoryHops(), said.led()).encode();
+                directoryVersion, said.directoryHops(), said.led()).encode();
     }
 
     public void heard(Peer from, ByteBuffer bytes) {
@@ -81,6 +82,16 @@ public final class Liveness {
     private void alert() {
         news.set(true);
         loop.platform.wake();
+    }
+
+    /** Pulses name only a directory version that a power loss cannot take back. */
+    void directorySynced(long version) {
+        directoryVersion = version;
+    }
+
+    boolean hasSyncedDirectory(int node, long version) {
+        Pulse pulse = of(node);
+        return pulse != null && (node == loop.self() ? directoryVersion : pulse.directoryVersion()) >= version;
     }
 
     boolean takeNews() {

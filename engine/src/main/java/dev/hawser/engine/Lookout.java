@@ -1,10 +1,13 @@
 package dev.hawser.engine;
 
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.IssuedKey;
+import dev.hawser.directory.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the directory what only this node can see: that it uses a new key, and which of its peers stay away. */
 final class Lookout {
@@ -17,6 +20,10 @@ final class Lookout {
     /** When to report each peer that is away now. */
     private final Map<Integer, Long> reportAt = new TreeMap<>();
     private long rankSeen;
+    /** The newest key ordered for this node, and a directory version that includes the order. */
+    private @Nullable IssuedKey offered;
+    private long offeredBy;
+    private volatile @Nullable IssuedKey issuedKey;
 
     Lookout(Loop loop, Flusher flusher, Liveness liveness, DirectoryDesk desk) {
         this.loop = loop;
@@ -25,7 +32,37 @@ final class Lookout {
         this.desk = desk;
     }
 
+    @Nullable
+    IssuedKey issuedKey() {
+        return issuedKey;
+    }
+
+    /**
+     * A key may be under an authority that only its own order names. If that order were lost, nobody could check this
+     * node's votes, and the directory could not publish it again. So the key waits until a majority of some shard has
+     * synced the order.
+     */
+    private void reviewIssuedKey() {
+        IssuedKey newest = loop.directory.issuedKey(loop.self());
+        if (newest == null || newest.equals(issuedKey)) {
+            return;
+        }
+        if (!newest.equals(offered)) {
+            offered = newest;
+            offeredBy = loop.directory.version();
+        }
+        Topology topology = loop.directory.topology();
+        List<List<Integer>> sets = topology.hostedShards(loop.self()).stream()
+                .map(shard -> topology.placement(shard).current()).toList();
+        if (sets.isEmpty() || sets.stream().anyMatch(voters -> voters.stream()
+                .filter(node -> liveness.hasSyncedDirectory(node, offeredBy)).count() > voters.size() / 2)) {
+            issuedKey = newest;
+            loop.platform.directoryChanged();
+        }
+    }
+
     void eachSecond() {
+        reviewIssuedKey();
         long rank = flusher.signer().enrolment().rank();
         // The report retires the old key, so it waits a turn for the links to change to the new one.
         if (rank == rankSeen && rank > loop.directory.keyFloor(loop.self())) {

@@ -1,13 +1,18 @@
 package dev.hawser.engine;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.storage.DamagedException;
-import java.util.LinkedHashSet;
+import dev.hawser.storage.Store;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +21,15 @@ final class Repairs {
     private static final int MAX_WANTED = 1024;
     private static final int MAX_SERVING = 16;
 
-    private record Place(int shard, long index) {}
+    /** Long enough to have asked every other member. */
+    private static final int OVERDUE_TURNS = Shards.MAX_MEMBERS + 1;
+
+    record Place(int shard, long index) {}
 
     private final Loop loop;
     private final Flusher flusher;
-    private final Set<Place> wanted = new LinkedHashSet<>();
+    /** Each with the turn in which it was found. */
+    private final Map<Place, Integer> wanted = new LinkedHashMap<>();
     private int serving;
     private int turn;
 
@@ -33,20 +42,23 @@ final class Repairs {
     void found(DamagedException damage) {
         loop.post(() -> {
             Place place = new Place(damage.shard(), damage.index());
-            if (place.index > 0 && wanted.size() < MAX_WANTED && wanted.add(place)) {
+            if (place.index > 0 && wanted.size() < MAX_WANTED && wanted.putIfAbsent(place, turn) == null) {
                 loop.alarm(damage.getMessage() + "; fetching it from another replica");
                 ask(place);
             }
         });
     }
 
-    void eachSecond() {
+    /** {@code overdue} is told of each entry that no peer has supplied. */
+    void eachSecond(Consumer<Place> overdue) {
         for (DamagedException damage = loop.store.pollDamage(); damage != null; damage = loop.store.pollDamage()) {
             found(damage);
         }
-        wanted.removeIf(place -> loop.store.slot(place.shard, place.index) == null);
+        wanted.keySet().removeIf(place -> loop.store.slot(place.shard, place.index) == null);
         turn++;
-        wanted.stream().limit(MAX_SERVING).forEach(this::ask);
+        wanted.keySet().stream().limit(MAX_SERVING).forEach(this::ask);
+        wanted.entrySet().stream().limit(MAX_SERVING).filter(each -> turn - each.getValue() > OVERDUE_TURNS)
+                .forEach(each -> overdue.accept(each.getKey()));
     }
 
     private void ask(Place place) {
@@ -80,18 +92,47 @@ final class Repairs {
         }
     }
 
-    @Nullable
-    Rejection onCopy(Run run) {
+    void onCopy(int from, Run run) {
         Predicate<Place> covered = place -> place.shard == run.shard() && place.index >= run.first().index()
                 && place.index <= run.last().index();
-        if (wanted.stream().noneMatch(covered)) {
-            return null;
+        if (wanted.keySet().stream().noneMatch(covered) || serving == MAX_SERVING) {
+            return;
         }
-        if (!loop.store.repair(run)) {
-            return Rejection.CONFLICT;
+        serving++;
+        loop.offload(() -> leaderOf(run), leader -> {
+            serving--;
+            if (leader == 0) {
+                return;
+            }
+            // The hashes do not cover the seal, and a run under any other node's could never be sent on or audited.
+            if (run.seal().node() != leader) {
+                loop.counters.rejections().count(from, Rejection.NOT_LEADER);
+            } else if (!loop.store.repair(run)) {
+                loop.counters.rejections().count(from, Rejection.CONFLICT);
+            } else if (wanted.keySet().removeIf(covered)) {
+                loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, run.entries().size());
+            }
+        });
+    }
+
+    /** Who led the run's term, as the first entry of that term in this log says; 0 if that cannot be read. */
+    private int leaderOf(Run run) {
+        try {
+            long opening = 1;
+            for (long end = run.first().index(); opening < end;) {
+                long middle = (opening + end) >>> 1;
+                Store.Slot slot = loop.store.slot(run.shard(), middle);
+                if (slot != null && slot.position().term() < run.first().term()) {
+                    opening = middle + 1;
+                } else {
+                    end = middle;
+                }
+            }
+            Entry entry = opening == run.first().index() ? run.first() : loop.store.entry(run.shard(), opening);
+            return entry != null && entry.body() instanceof Control control ? control.proof().ballot().candidate() : 0;
+        } catch (DamagedException damage) {
+            found(damage);
+            return 0;
         }
-        wanted.removeIf(covered);
-        loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, run.entries().size());
-        return null;
     }
 }

@@ -114,7 +114,10 @@ final class ShardSet {
                 repairs.onFetch(verified.from().node(), fetch);
                 yield null;
             }
-            case Message.Copy copy -> repairs.onCopy(copy.run());
+            case Message.Copy copy -> {
+                repairs.onCopy(verified.from().node(), copy.run());
+                yield null;
+            }
             default -> shard.replica.receive(verified);
         };
     }
@@ -161,6 +164,15 @@ final class ShardSet {
         int hint = voters == null ? 0 : voters.stream().filter(node -> node != loop.self()).findFirst().orElse(0);
         return new Reply.Failure(ErrorCode.MISROUTED, "this node does not serve " + Diagnosis.name(id), hint,
                 loop.directory.version());
+    }
+
+    void eachSecond() {
+        repairs.eachSecond(place -> {
+            HostedShard shard = get(place.shard());
+            if (shard != null) {
+                shard.giveUpOn(place.index());
+            }
+        });
     }
 
     void leadershipChanged(int id, boolean leads) {
