@@ -1,5 +1,6 @@
 package dev.hawser.sim;
 
+import dev.hawser.sim.hostile.Liar;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Violation;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -35,6 +37,10 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--max-failures", description = "Stop after so many (default: ${DEFAULT-VALUE}).")
     private int maxFailures = 10;
 
+    @Option(names = "--hostile", description = "Make one member lie in every field of every message.")
+    private boolean hostile;
+
+    private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
     private long simulatedNanos;
@@ -48,7 +54,7 @@ public final class Main implements Callable<Integer> {
     @Override
     public Integer call() {
         if (trace != null) {
-            Simulation.Result result = Simulation.run(trace, System.out::println);
+            Simulation.Result result = run(trace, System.out::println);
             System.out.print(result.state());
             if (result.failure() != null) {
                 result.failure().printStackTrace(System.out);
@@ -62,15 +68,32 @@ public final class Main implements Callable<Integer> {
                     .forEach(CompletableFuture::join);
         }
         System.out.println("seeds that reached: " + seedsReaching.toString().toLowerCase(Locale.ROOT));
+        if (hostile) {
+            System.out.println(lies.frames() + " hostile frames, with lies in " + lies.fields.size() + " fields: "
+                    + lies.ignored + " ignored, " + lies.heeded + " heeded, the rest rejected as "
+                    + lies.rejected.toString().toLowerCase(Locale.ROOT));
+        }
         System.out.printf(Locale.ROOT, "%d seeds from %d, %d failed; %.1f simulated hours in %.1f s%n", finished, from,
                 failures, simulatedNanos / 3600e9, (System.nanoTime() - start) / 1e9);
         return failures == 0 ? 0 : 1;
     }
 
+    private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
+        if (!hostile) {
+            return Simulation.run(seed, tracer);
+        }
+        Liar.Tally tally = new Liar.Tally();
+        Simulation.Result result = Simulation.runHostile(seed, tracer, tally);
+        synchronized (this) {
+            lies.add(tally);
+        }
+        return result;
+    }
+
     private void work(AtomicLong next) {
         for (long seed = next.getAndIncrement(); seed < from + seeds && failures < maxFailures; seed = next
                 .getAndIncrement()) {
-            record(Simulation.run(seed, null));
+            record(run(seed, null));
         }
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.sim.act.Operator;
 import dev.hawser.sim.act.Recovery;
 import dev.hawser.sim.check.Check;
 import dev.hawser.sim.check.NoFalseAlarms;
+import dev.hawser.sim.hostile.Liar;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -39,6 +40,10 @@ public final class Simulation {
         }
     }
 
+    private static final List<Fault> WITH_A_LIAR = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATE,
+            Fault.PARTIAL_PARTITION, Fault.MESSAGE_LOSS, Fault.DIRECTORY_DELAY, Fault.VOUCH, Fault.MOVE,
+            Fault.MOVE_DIRECTORY, Fault.ROTATE_KEYS, Fault.ROTATE_AUTHORITY);
+
     private Simulation() {}
 
     public static Result run(long seed, @Nullable Consumer<String> tracer) {
@@ -51,13 +56,22 @@ public final class Simulation {
         return judge(seed, world, () -> play(world, faults, () -> {}));
     }
 
+    /** The same, with a member that lies. No disk is lost: a liar is already one member that cannot be counted on. */
+    public static Result runHostile(long seed, @Nullable Consumer<String> tracer, Liar.Tally tally) {
+        Dice dice = new Dice(seed);
+        int replicas = dice.among(3, 5);
+        World world = new World(dice, Shape.plain(replicas + dice.nextInt(3), replicas, dice.among(1, 2)), tracer);
+        Liar liar = new Liar(world, tally);
+        return judge(seed, world, () -> play(world, WITH_A_LIAR, liar::stop));
+    }
+
     /** Plays a script under all the checks. */
     public static Result judge(long seed, World world, Runnable script) {
         Check.installAll(world);
         Throwable failure = null;
         try {
             script.run();
-        } catch (RuntimeException | StackOverflowError e) {
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e;
         }
         Map<Landmark, Long> landmarks = new EnumMap<>(Landmark.class);
@@ -67,7 +81,7 @@ public final class Simulation {
     }
 
     /** Runs load and faults, calls {@code faultsEnd}, and requires recovery. */
-    public static void play(World world, List<Fault> faults, Runnable faultsEnd) {
+    private static void play(World world, List<Fault> faults, Runnable faultsEnd) {
         Dice dice = world.dice;
         Operator operator = new Operator(world);
         Clients clients = new Clients(world, operator);

@@ -1,5 +1,6 @@
 package dev.hawser.sim.check;
 
+import dev.hawser.consensus.Replica;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Promise;
@@ -40,10 +41,16 @@ final class OneLeader extends Check {
             require(earlier == null || earlier.equals(ballot), () -> from + " votes twice: " + Words.of(grant));
             Promise saved = from.store().shadow(grant.shard()).syncedPromise;
             require(saved.term() > ballot.term() || (saved.term() == ballot.term() && saved.votedFor() == to)
-                    || from.engine().replica(grant.shard()) == null,
+                    || !isCurrent(from, grant),
                     () -> from + " sends a vote that it has not synced: " + Words.of(grant));
             world.reach(Landmark.VOTE, from);
         }
+    }
+
+    /** False if the replica that voted has since been dropped, and its record with it. */
+    private static boolean isCurrent(Boot from, Message.Grant grant) {
+        Replica replica = from.engine().replica(grant.shard());
+        return replica != null && replica.voice().nonce() == grant.vote().voice().nonce();
     }
 
     @Override

@@ -86,10 +86,14 @@ public final class World {
 
     /** Sends a client's request. There is no reply if the process dies first. */
     public Call call(Boot boot, Request request, Consumer<Reply> then) {
+        return call(boot, request, vary(shape.linkNanos()), then);
+    }
+
+    public Call call(Boot boot, Request request, long delayNanos, Consumer<Reply> then) {
         Call call = new Call(this, boot, request);
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
-        boot.later(vary(shape.linkNanos()), () -> boot.engine().handle(request, reply -> {
+        boot.later(delayNanos, () -> boot.engine().handle(request, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             call.answer(reply);
             tell(watcher -> watcher.answered(call, reply));

@@ -1,0 +1,187 @@
+package dev.hawser.sim.hostile;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.Watcher;
+import dev.hawser.sim.world.Words;
+import dev.hawser.sim.world.World;
+import dev.hawser.storage.Store;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * One member of a running cluster that sends, beside its true messages, a lie in each of their fields. It passes off
+ * what it sees of others' as its own, signs it again, replays and garbles. An outsider and a retired key join in.
+ *
+ * <p>It stops short of what quorums cannot withstand: it signs no second history, casts no second vote, and acks
+ * nothing that it does not hold.
+ */
+public final class Liar implements Watcher {
+    /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
+    private static final Pattern PROVED = Pattern.compile("(Append|Grant|Attest|Proven|Copy|Vouched|ShowTerm\\.proof"
+            + "|Canvass\\.(tip|tipTerm|basis|ballot\\.(shard|term|binding|last)))\\.[.\\w]*|Canvass\\.shard");
+    /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
+    private static final int FRAMES_EACH = 400;
+    private static final int FRAMES_EACH_MESSAGE = 40;
+
+    /** What was sent, and what came of it. */
+    public static final class Tally {
+        public final Map<Rejection, Long> rejected = new EnumMap<>(Rejection.class);
+        public final Set<String> fields = new TreeSet<>();
+        /** Not rejected, and without effect: a stale ack, say. */
+        public long ignored;
+        /** Taken as a true message would be, because the lie was in a hint or the frame was still valid. */
+        public long heeded;
+
+        public long frames() {
+            return rejected.values().stream().mapToLong(Long::longValue).sum() + ignored + heeded;
+        }
+
+        public void add(Tally other) {
+            other.rejected.forEach((reason, count) -> rejected.merge(reason, count, Long::sum));
+            fields.addAll(other.fields);
+            ignored += other.ignored;
+            heeded += other.heeded;
+        }
+    }
+
+    private final World world;
+    private final Dice dice;
+    private final Forger forger;
+    private final Lies lies;
+    private final Machine liar;
+    private final Tally tally;
+    private final Map<Class<?>, Integer> spent = new HashMap<>();
+    /** Those that the liar has led, in any shard. */
+    private final Set<Long> terms = new HashSet<>();
+    private boolean stopped;
+
+    public Liar(World world, Tally tally) {
+        this.world = world;
+        this.tally = tally;
+        dice = world.dice;
+        forger = new Forger(world);
+        lies = new Lies(world.cluster(), dice);
+        liar = world.machine(dice.pick(world.keys.genesis().voters(0)));
+        world.trace(() -> liar + " lies");
+        world.watch(this);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public void sent(Boot from, int to, Message message) {
+        boolean own = from.node() == liar.node;
+        if (own && message instanceof Message.ShowTerm show && show.proof().ballot().candidate() == liar.node) {
+            terms.add(show.proof().ballot().term());
+        }
+        // The allowance is spread over time, so that lies meet every state that the run goes through.
+        long allowed = FRAMES_EACH * (SECOND + world.scheduler.now()) / (8 * SECOND);
+        if (!stopped && to != liar.node && spent.getOrDefault(message.getClass(), 0) < allowed
+                && (own || (dice.oneIn(3) && !(message instanceof Message.Ack)))) {
+            spent.merge(message.getClass(), FRAMES_EACH_MESSAGE, Integer::sum);
+            // Before the true message arrives, or some time after.
+            world.scheduler.after(dice.oneIn(2) ? 0 : dice.spread(MILLI, SECOND), () -> attack(to, message, own));
+        }
+    }
+
+    /** Repairs are rare in an honest run, so their messages are made up from the log. */
+    @Override
+    public void storing(Boot boot, Run run) {
+        if (boot.node() == liar.node && dice.oneIn(8)) {
+            int to = dice.pick(world.history.roster(run.shard()).voters());
+            sent(boot, to, new Message.Fetch(run.shard(), run.first().index()));
+            sent(boot, to, new Message.Copy(run.shard(), run));
+        }
+    }
+
+    private void attack(int node, Message message, boolean own) {
+        Boot target = world.network.running().stream().filter(boot -> boot.node() == node).findFirst().orElse(null);
+        if (stopped || target == null || target.isPaused() || !world.network.carries(liar, target.machine)
+                || target.store().health() == Store.Health.FAILED) {
+            return;
+        }
+        Injector injector = new Injector(world, target);
+        Peer self = new Peer(liar.node, liar.signer().enrolment().rank());
+        byte[] frame = forger.frame(message);
+        for (Lies.Lie lie : dice.shuffled(lies.about(message)).stream().limit(FRAMES_EACH_MESSAGE * 3 / 4).toList()) {
+            tell(injector, self, lie, own);
+        }
+        for (int i = 0; i < FRAMES_EACH_MESSAGE / 8; i++) {
+            count(injector.inject(self, lies.garble(frame), () -> "a garbled " + Words.of(message)));
+        }
+        count(injector.inject(self, frame, () -> "a replay of " + Words.of(message)));
+        mustReject(injector, new Peer(liar.node, 0), frame, () -> "a retired key's " + Words.of(message));
+        if (message instanceof Message.ForShard) {
+            mustReject(injector, new Peer(99, self.keyRank()), frame, () -> "an outsider's " + Words.of(message));
+        }
+    }
+
+    private void tell(Injector injector, Peer self, Lies.Lie lie, boolean own) {
+        Message told;
+        Message signed;
+        byte[] frame;
+        try {
+            told = (Message) lie.tell().get();
+            signed = dice.oneIn(3) && !wouldBetray(told) ? forger.signAs(liar.signer(), told) : null;
+            frame = forger.frame(signed == null ? told : signed);
+        } catch (IllegalArgumentException noEncoding) {
+            // A negative number, for which the format has no bytes.
+            return;
+        }
+        tally.fields.add(lie.field());
+        Supplier<String> what = () -> "a " + (signed == null ? "" : "signed ") + "lie in " + (own ? "its own " : "")
+                + lie.field();
+        // A changed term may be another that the liar leads, and a path's two branches may be the same statement.
+        boolean mayBeTrue = lie.field().endsWith(".turns") || (lie.field().equals("Append.term") && wouldBetray(told));
+        if (signed == null && !mayBeTrue && PROVED.matcher(lie.field()).matches()) {
+            mustReject(injector, self, frame, what);
+        } else {
+            count(injector.inject(self, frame, what));
+        }
+    }
+
+    private boolean wouldBetray(Message message) {
+        return switch (message) {
+            case Message.Append append -> terms.contains(append.term());
+            case Message.Copy copy -> copy.run().seal().node() == liar.node;
+            case Message.Grant grant -> grant.ballot().binding();
+            default -> false;
+        };
+    }
+
+    private void mustReject(Injector injector, Peer from, byte[] frame, Supplier<String> what) {
+        Injector.Verdict verdict = injector.inject(from, frame, what);
+        if (verdict.rejection() == null) {
+            throw new Violation("P3 rejection", what.get() + " is not rejected");
+        }
+        count(verdict);
+    }
+
+    private void count(Injector.Verdict verdict) {
+        if (verdict.rejection() != null) {
+            tally.rejected.merge(verdict.rejection(), 1L, Long::sum);
+        } else if (verdict.change() == null) {
+            tally.ignored++;
+        } else {
+            tally.heeded++;
+        }
+    }
+}

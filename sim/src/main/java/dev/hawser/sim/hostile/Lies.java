@@ -1,0 +1,185 @@
+package dev.hawser.sim.hostile;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Body;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a lie for each field of a value, however deep. It works by reflection, so a new field is covered at once. */
+public final class Lies {
+    /**
+     * A changed copy of a value.
+     *
+     * @param field such as {@code Append.runs.entries.term}; it ends in {@code []} if an item was added or left out
+     */
+    public record Lie(String field, Supplier<Object> tell) {}
+
+    /** How to take a value apart and put it together again. */
+    private record Anatomy(List<String> names, List<Method> getters, Constructor<?> constructor) {}
+
+    private static final Map<Class<?>, List<String>> NOT_RECORDS = Map.of(Draft.class,
+            List.of("tenantId", "tenant", "stream", "salt", "events"));
+    private static final Map<Class<?>, Anatomy> ANATOMIES = new ConcurrentHashMap<>();
+
+    /** An entry's fields. Its hash is worked out from them. */
+    public record EntryFields(int shard, long term, long index, Hash previous, Body body) {}
+
+    private final Hash cluster;
+    private final Dice dice;
+
+    public Lies(Hash cluster, Dice dice) {
+        this.cluster = cluster;
+        this.dice = dice;
+    }
+
+    public List<Lie> about(Object value) {
+        List<Lie> lies = new ArrayList<>();
+        collect(value.getClass().getSimpleName(), value, changed -> changed, lies);
+        return lies;
+    }
+
+    private void collect(String field, @Nullable Object value, UnaryOperator<Object> rebuild, List<Lie> lies) {
+        switch (value) {
+            case null -> {
+            }
+            case Entry entry -> collect(field,
+                    new EntryFields(entry.shard(), entry.term(), entry.index(), entry.header().previous(),
+                            entry.body()),
+                    changed -> rebuild.apply(entry((EntryFields) changed)), lies);
+            case List<?> items -> collectItems(field, items, rebuild, lies);
+            case Record _,Draft _ when !(value instanceof Hash || value instanceof Id128) -> {
+                Anatomy anatomy = ANATOMIES.computeIfAbsent(value.getClass(), Lies::anatomy);
+                @Nullable
+                Object[] parts = anatomy.getters.stream().map(getter -> get(getter, value)).toArray();
+                for (int i = 0; i < parts.length; i++) {
+                    int at = i;
+                    collect(field + "." + anatomy.names.get(at), parts[at],
+                            changed -> rebuild.apply(build(anatomy, parts, at, changed)), lies);
+                }
+            }
+            default -> lies.add(new Lie(field, () -> rebuild.apply(other(value))));
+        }
+    }
+
+    private void collectItems(String field, List<?> items, UnaryOperator<Object> rebuild, List<Lie> lies) {
+        if (items.isEmpty()) {
+            return;
+        }
+        int at = dice.nextInt(items.size());
+        collect(field, items.get(at), changed -> {
+            List<Object> copy = new ArrayList<>(items);
+            copy.set(at, changed);
+            return rebuild.apply(copy);
+        }, lies);
+        lies.add(new Lie(field + "[]", () -> {
+            List<Object> copy = new ArrayList<>(items);
+            switch (dice.nextInt(3)) {
+                case 0 -> copy.remove(at);
+                case 1 -> copy.add(items.get(at));
+                default -> copy.clear();
+            }
+            return rebuild.apply(copy);
+        }));
+    }
+
+    private Object other(Object value) {
+        return switch (value) {
+            case Long number -> otherNumber(number, WireReader.MAX_NUMBER);
+            case Integer number -> (int) otherNumber(number, Integer.MAX_VALUE - 1);
+            case Boolean flag -> !flag;
+            case String text -> text + "x";
+            case Hash hash -> new Hash(hash.a(), hash.b(), hash.c(), hash.d() ^ 1L << dice.nextInt(Long.SIZE));
+            case Id128 id -> new Id128(id.high() ^ 1L << dice.nextInt(Long.SIZE), id.low());
+            case byte[] bytes -> {
+                byte[] changed = Arrays.copyOf(bytes, Math.max(1, bytes.length));
+                changed[dice.nextInt(changed.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
+                yield changed;
+            }
+            case Enum<?> choice -> {
+                Object[] all = choice.getDeclaringClass().getEnumConstants();
+                yield all[(choice.ordinal() + dice.nextInt(1, all.length)) % all.length];
+            }
+            default -> throw new IllegalStateException("no lie is known for " + value.getClass());
+        };
+    }
+
+    private long otherNumber(long number, long largest) {
+        long other = switch (dice.nextInt(7)) {
+            case 0 -> 0;
+            case 1 -> number - 1;
+            case 2 -> dice.nextInt(12);
+            case 3 -> 1_000_000_000;
+            case 4 -> largest - dice.nextInt(2);
+            default -> number + 1;
+        };
+        return other == number ? number + 1 : other;
+    }
+
+    private Entry entry(EntryFields fields) {
+        return new Entry(cluster, fields.shard, fields.term, fields.index, fields.previous, fields.body);
+    }
+
+    private static Anatomy anatomy(Class<?> type) {
+        List<String> names = type.isRecord()
+                ? Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList()
+                : Objects.requireNonNull(NOT_RECORDS.get(type));
+        try {
+            List<Method> getters = new ArrayList<>();
+            for (String name : names) {
+                getters.add(type.getMethod(name));
+            }
+            return new Anatomy(names, getters,
+                    type.getConstructor(getters.stream().map(Method::getReturnType).toArray(Class<?>[]::new)));
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static @Nullable Object get(Method getter, Object owner) {
+        try {
+            return getter.invoke(owner);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Object build(Anatomy anatomy, @Nullable Object[] parts, int at, Object changed) {
+        @Nullable
+        Object[] copy = parts.clone();
+        copy[at] = changed;
+        try {
+            return anatomy.constructor.newInstance(copy);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The bytes with one changed, some cut off, some inserted, or a stretch replaced by noise. */
+    public byte[] garble(byte[] bytes) {
+        int at = dice.nextInt(bytes.length + 1);
+        byte[] noise = new byte[dice.among(1, 1, 2, 9, 64)];
+        dice.nextBytes(noise);
+        if (dice.oneIn(4)) {
+            Arrays.fill(noise, (byte) dice.among(0, 0x7f, 0x80, 0xff));
+        }
+        int resume = Math.min(bytes.length, at + dice.among(0, noise.length, noise.length, noise.length, bytes.length));
+        return new WireWriter().raw(Arrays.copyOf(bytes, at)).raw(dice.oneIn(8) ? new byte[0] : noise)
+                .raw(Arrays.copyOfRange(bytes, resume, bytes.length)).toBytes();
+    }
+}
