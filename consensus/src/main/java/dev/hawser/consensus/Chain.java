@@ -197,7 +197,6 @@ public final class Chain {
     /** The store keeps the lost entries until a run takes their place. */
     void loseAfter(long index, @Nullable Tip newTip) {
         cutAfter(index);
-        last = Objects.requireNonNull(position(index));
         tip = newTip;
     }
 

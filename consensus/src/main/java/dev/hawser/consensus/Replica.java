@@ -231,8 +231,7 @@ public final class Replica {
         if (index < chain.last().index() && chain.canCutAfter(index)) {
             become(new Follower(this, null));
             chain.loseAfter(index, tip);
-            tally = new Tally(chain);
-            quorum = new Quorum(chain.roster());
+            tally = new Tally(chain, host.peers());
             save(promise.withBlank(true));
             speakAs(new Voice(host.random(), Standing.BLANK));
         }

@@ -139,7 +139,7 @@ public final class Operator {
 
     public void vouch(Boot boot, boolean acceptLoss) {
         world.trace(() -> "operator: " + (acceptLoss ? "accept the loss at " : "vouch for ") + boot);
-        int authority = authority();
+        int authority = boot.engine().directory().topology().authorities().size() - 1;
         boot.engine().vouch(Vouch.sign(world.cluster(), authority, world.keys.authority(authority), boot.node(),
                 boot.engine().boot(), acceptLoss));
     }

@@ -66,6 +66,8 @@ final class Snapshot {
         } else if (value instanceof Collection<?> items) {
             add(name, items.size());
             items.forEach(item -> add(name, item));
+        } else if (value instanceof long[] words) {
+            Arrays.stream(words).forEach(word -> add(name, word));
         } else if (value instanceof Map<?, ?> map) {
             add(name, map.values());
         } else {
