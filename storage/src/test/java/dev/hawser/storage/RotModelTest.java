@@ -32,22 +32,14 @@ class RotModelTest {
             for (int faults = work.random.nextInt(1, 4); faults > 0; faults--) {
                 indexIsHarmed |= harm(node.disk, work.random).startsWith("index-");
             }
-            node.start();
-            while (!refill(work)) {
-                node.settle();
-                node.start();
-            }
+            startAndRefill(work);
             work.checkHealthy();
             node.store.close();
             // Rot that no lookup has met would fail the store in the next round, and with it that round's writes.
             if (work.random.nextBoolean() || indexIsHarmed) {
                 node.disk.delete(Snapshot.FILE);
             }
-            node.start();
-            while (!refill(work)) {
-                node.settle();
-                node.start();
-            }
+            startAndRefill(work);
         }
     }
 
@@ -62,13 +54,26 @@ class RotModelTest {
         return name;
     }
 
+    private static void startAndRefill(Workload work) throws IOException {
+        SteppedStore node = work.node;
+        node.start();
+        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.promise().blank());
+        assertTrue(admitsLoss || work.model.describes(node.recovered, work.model.notes().size()),
+                "a loss went unnoticed");
+        while (!refill(work)) {
+            node.settle();
+            node.start();
+            // The failure may have cut the refill short, leaving some replicas whole and the rest still blank.
+            node.recovered.forEach((number, saved) -> assertTrue(saved.promise().blank()
+                    || (saved.promise().equals(work.model.shard(number).promise())
+                            && Model.last(saved).equals(work.model.shard(number).last())),
+                    "a loss went unnoticed"));
+        }
+    }
+
     /** Plays the peers. Returns false if the store has found its index damaged and needs a restart. */
     private static boolean refill(Workload work) {
         SteppedStore node = work.node;
-        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.promise().blank());
-        if (!admitsLoss) {
-            assertTrue(work.model.describes(node.recovered, work.model.notes().size()), "a loss went unnoticed");
-        }
         node.recovered.keySet().stream().filter(shard -> !work.model.shards().containsKey(shard))
                 .forEach(node.store::drop);
         work.model.shards().values().forEach(shard -> refill(node.store, shard, node.recovered.get(shard.number())));
