@@ -49,6 +49,7 @@ public final class TenantCreate extends AdminCommand {
         requireUsage(count == null || (name != null && count >= 1 && count <= 1_000_000),
                 "--count goes with a NAME, and is from 1 to 1000000");
         requireUsage(width >= 1 && width <= Limits.TENANT_SHARDS, "--shards is from 1 to " + Limits.TENANT_SHARDS);
+        requireUsage(from == null || !Files.isDirectory(from), from + " is a folder; --from takes a file of names");
         TenantQuota.checkQuota(quota);
     }
 

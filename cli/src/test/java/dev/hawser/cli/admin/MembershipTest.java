@@ -27,6 +27,7 @@ class MembershipTest {
 
             String add = "node add --host 127.0.0.1 --zone zone-3 --out " + cluster.bundle(8) + " --port ";
             cluster.refused(add + (cluster.sparePort - 3), "node 7 already has that address");
+            assertEquals(2, cluster.run(add.replace("127.0.0.1", "127.0.0.1:80") + cluster.sparePort).exit());
             assertFalse(Files.exists(cluster.bundle(8).resolve("keys")));
             cluster.ok(add + cluster.sparePort);
             cluster.start(8);
