@@ -1,0 +1,19 @@
+# One short line from the JSON of `hawser bench`. README.md explains its fields.
+def ms: if . < 10 then (. * 10 | round) / 10 else round end;
+def latency: [.p50, .p99, .worst_window_p99, .p999] | map(ms) | join("/");
+def counts: to_entries | map("\(.key)=\(.value)") | join(",");
+[
+  "\($name):\($rate)",
+  (if .within_limit then "ok" else "MISS" end),
+  "\(.appends_per_s | round)/s",
+  "append \(.append_ms | latency)",
+  (select(.reads > 0) | "read \(.read_ms | latency)"),
+  "stall \(.longest_shard_stall_ms | round)",
+  "elections \(.elections)",
+  (.server_cpu_us_per_append | values | "cpu \(round)"),
+  (select(.refused > 0) | "refused \(.refused_by_code | counts)"),
+  (select(.unknown > 0) | "unknown \(.unknown)"),
+  (select(.reads_refused > 0) | "reads-refused \(.reads_refused)"),
+  (select(.generator_lag_ms > 50) | "lag \(.generator_lag_ms | round)"),
+  ($note | select(. != ""))
+] | join(" ")

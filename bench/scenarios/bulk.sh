@@ -1,0 +1,71 @@
+# How fast data comes back out, on an otherwise idle cluster. Times include the start of the command's JVM.
+
+# old_tenant SET WIDTH STREAMS: makes the tenant SET-0, with ten seconds of half capacity: 1 GB by default.
+old_tenant() {
+    local shape=(--tenants 1 --width "$2" --streams "$3")
+    hawser bench prepare "$1" "${shape[@]}" >/dev/null
+    fill "$half" 10 --tenant-set "$1" "${shape[@]}" --reads 0
+}
+
+evict_data() { find "$cluster"/node-*/data -type f -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true; }
+
+# speed LABEL BYTES MILLISECONDS
+speed() { echo "$name/$1 $(($2 / 1000 / $3)) MB/s ($(($2 / 1000000)) MB in $3 ms)"; }
+
+# read_speed LABEL COMMAND...
+read_speed() {
+    evict_data
+    local began bytes
+    began=$(now_ms)
+    bytes=$("${@:2}" | wc -c)
+    speed "$1" "$bytes" $(($(now_ms) - began))
+}
+
+scenario_bulk() {
+    new_cluster 5
+    local stream millis
+    old_tenant long 1 1
+    stream=$(hawser read long-0 --limit 1 --json | jq -r '.events[0].stream')
+    read_speed scan hawser read --raw long-0 -- "$stream"
+    old_tenant wide 64 1000
+    read_speed feed hawser read --raw wide-0
+
+    evict_data
+    millis=$(timed hawser export wide-0 --out "$work/export")
+    speed export "$(stat -c %s "$work/export")" "$millis"
+    millis=$(timed hawser verify "$work/export")
+    speed verify-export "$(stat -c %s "$work/export")" "$millis"
+    rm "$work/export"
+
+    local stored
+    stored=$(metric 5 hawser_bytes_stored_total)
+    kill_node 5
+    evict_data
+    millis=$(timed hawser verify --data "$cluster/node-5/data")
+    speed verify-data "$stored" "$millis"
+    rm -rf "$cluster/node-5/data"
+    millis=$(timed start_until_ready 5)
+    speed catch-up "$stored" "$millis"
+}
+
+start_until_ready() { start_node "$1" && await get "$1" /readyz; }
+
+# Kills a node that holds RESTART_GB, and times its start up to its first read, and up to having caught up.
+scenario_restart() {
+    new_cluster 5
+    while (($(megabytes "$cluster/node-5/data") < ${RESTART_GB:-10} * 1000)); do
+        fill "${rate:-$((CAPACITY * 3 / 4))}" 8 --tenant-set skew-0 --tenants "$TENANTS" --skew 0 --reads 0
+    done
+    hawser append skew-0-0 probe <<<'{}' >/dev/null
+    local entries began serving
+    entries=$(metric 5 hawser_entries_stored_total)
+    kill_node 5
+    evict_data
+    began=$(now_ms)
+    start_node 5
+    await hawser read skew-0-0 probe --node 5
+    serving=$(($(now_ms) - began))
+    await get 5 /readyz
+    echo "$name $(megabytes "$cluster/node-5/data") MB, $entries entries:" \
+        "a read after $serving ms, ready after $(($(now_ms) - began)) ms"
+}

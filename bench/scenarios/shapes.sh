@@ -1,0 +1,53 @@
+# Loads of different shapes on a healthy cluster.
+
+# steady DEFAULT_RATE FLAGS...
+steady() {
+    use_cluster
+    schedule
+    standard_load main "${rate:-$1}" "${@:2}"
+    report main
+}
+
+scenario_flat() { SKEW=0 steady "$CAPACITY"; }
+scenario_skewed() { SKEW=1 steady "$CAPACITY"; }
+scenario_flat_appends() { SKEW=0 READS=0 steady "$CAPACITY"; }
+scenario_skewed_appends() { SKEW=1 READS=0 steady "$CAPACITY"; }
+scenario_small_events() { steady "$CAPACITY" --bytes 200; }
+scenario_large_events() { steady $((half / 128)) --bytes 262144; }
+scenario_conditional() { steady "$half" --conditional 1; }
+scenario_retries() { steady "$half" --retries 0.5; }
+scenario_fresh_reads() { steady "$half" --fresh 1; }
+scenario_http() { steady $((CAPACITY / 3)) --via http; }
+
+scenario_wide_tenant() {
+    use_cluster
+    schedule
+    load main "${rate:-$CAPACITY}" --tenants 1 --streams 100000 --width 256
+    report main
+}
+
+scenario_hot_stream() {
+    use_cluster
+    schedule
+    load main "${rate:-$((CAPACITY / 10))}" --tenants 1 --streams 1
+    standard_load neighbours $((CAPACITY / 10))
+    report main
+    report neighbours
+}
+
+# One tenant offers twice the bytes that the cluster can carry. Its events are large, so that sending them is cheap.
+scenario_flooding_tenant() {
+    new_cluster 5
+    schedule
+    READS=0 load main "${rate:-$((CAPACITY / 4))}" --tenants 1 --streams 1000 --width 64 --bytes 16384 --timeout 1
+    standard_load neighbours $((CAPACITY / 10))
+    report main
+    report neighbours
+}
+
+scenario_cli_append() {
+    use_cluster
+    local times=()
+    for _ in {1..9}; do times+=("$(timed hawser append skew-0-0 cli <<<'{"cents": 1200}')"); done
+    echo "$name least/median/most ms $(printf '%s\n' "${times[@]}" | sort -n | sed -n '1p;5p;9p' | paste -sd/)"
+}
