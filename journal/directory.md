@@ -34,6 +34,17 @@ Tenants and credentials sit in open-addressed tables of the values themselves, w
 We did not build the `ConcurrentHashMap` version to compare. The rest is one immutable `Topology`, replaced for each
 record, so planners and readers on other threads need no lock.
 
+The first run of the operations at size had 15 node processes, 4,096 shards and `bench --rate 2000 --tenants 2000`. Other
+work kept the 32 cores at a load average of 48 to 96, so it shows that nothing was lost and says little about speed. No
+request was refused, unknown or wrong. The stall and p99 targets were missed, and the idle row missed its p99 too.
+
+| Operation | Command took | Longest stall | Append p99 |
+|---|---|---|---|
+| none | | 100 ms | 43 ms |
+| `keys rotate --all` | 14.0 s | 2,170 ms | 1,147 ms |
+| `shards move --count 300` | 7.1 s | 961 ms | 537 ms |
+| `node remove`, 1,366 replicas | 9.8 s | 5,009 ms | 885 ms |
+
 ## What went wrong
 
 - Two runs of `keys rotate --authority` at once could each save a new secret over the other's, and the one published might
