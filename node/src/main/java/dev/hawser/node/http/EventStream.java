@@ -1,6 +1,5 @@
 package dev.hawser.node.http;
 
-import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
@@ -18,6 +17,7 @@ final class EventStream implements Response.Chunks {
     static final String TYPE = "text/event-stream";
 
     private final Follower follower;
+    private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
     private final Duration heartbeat;
@@ -25,8 +25,10 @@ final class EventStream implements Response.Chunks {
     private final Runnable closed;
     private boolean ended;
 
-    EventStream(Follower follower, FeedScope scope, Duration heartbeat, Executor loop, Runnable closed) {
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor loop,
+            Runnable closed) {
         this.follower = follower;
+        this.lease = lease;
         this.inPages = scope.tenant() == null;
         this.heartbeat = heartbeat;
         this.loop = loop;
@@ -39,6 +41,7 @@ final class EventStream implements Response.Chunks {
 
     @Override
     public CompletableFuture<byte[]> next() {
+        lease.sent();
         if (ended) {
             return CompletableFuture.completedFuture(new byte[0]);
         }
@@ -53,14 +56,15 @@ final class EventStream implements Response.Chunks {
     @Override
     public void close() {
         follower.close();
+        lease.close();
         closed.run();
     }
 
     private byte[] messages(FeedBatch batch) {
+        lease.handedOver();
         List<StoredEvent> events = batch.events();
         if (events.isEmpty()) {
-            Reply.Failure trouble = follower.trouble();
-            return ascii(trouble == null ? ": idle\n\n" : ": retrying a shard that is unavailable\n\n");
+            return ascii(follower.trouble() == null ? ": idle\n\n" : ": retrying a shard\n\n");
         }
         ByteArrayOutputStream out = new ByteArrayOutputStream(EventJson.sizeHint(events));
         if (inPages) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Feeds, as pages or as server-sent events, and their named positions. */
 final class FeedEndpoints {
@@ -21,12 +22,14 @@ final class FeedEndpoints {
     /** Counted apart, so that open event streams never shut out pages. */
     private final Semaphore pages;
     private final Semaphore streams;
+    private final AtomicLong memory;
 
     FeedEndpoints(Backend backend, HttpLimits limits) {
         this.backend = backend;
         this.limits = limits;
         pages = new Semaphore(limits.feeds());
         streams = new Semaphore(limits.feeds());
+        memory = new AtomicLong(limits.bufferedBytes());
     }
 
     int openStreams() {
@@ -34,15 +37,15 @@ final class FeedEndpoints {
     }
 
     CompletableFuture<Response> ofAllTenants(Call call) {
-        return serve(feeds(call), call, FeedScope.ofAllTenants());
+        return serve(call.key(), call, FeedScope.ofAllTenants());
     }
 
     CompletableFuture<Response> ofTenant(Call call) {
-        return serve(feeds(call), call, FeedScope.ofTenant(call.tenant()));
+        return serve(call.key(), call, FeedScope.ofTenant(call.tenant()));
     }
 
     CompletableFuture<Response> ofStream(Call call) {
-        return serve(feeds(call), call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
+        return serve(call.key(), call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
     }
 
     CompletableFuture<Response> loadPosition(Call call) {
@@ -79,24 +82,28 @@ final class FeedEndpoints {
         return new Feeds(backend::send, call.key(), backend.cluster(), call.loop());
     }
 
-    private CompletableFuture<Response> serve(Feeds feeds, Call call, FeedScope scope) {
+    private CompletableFuture<Response> serve(String key, Call call, FeedScope scope) {
         call.target().allow("cursor", "limit");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
+        FeedLease lease = new FeedLease(backend::send, memory);
+        Feeds feeds = new Feeds(lease, key, backend.cluster(), call.loop());
         if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
             acquire(pages, "feed pages");
-            return feeds.pageAsync(scope, cursor, limit).whenComplete((batch, error) -> pages.release())
-                    .thenApply(batch -> Response.json(200, page(batch)));
+            return feeds.pageAsync(scope, cursor, limit).whenComplete((_, _) -> {
+                lease.close();
+                pages.release();
+            }).thenApply(batch -> Response.json(200, page(batch)));
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
         String lastSeen = call.headers().get("last-event-id", "");
         acquire(streams, "event streams");
-        return feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen).whenComplete((follower, error) -> {
+        return feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen).whenComplete((_, error) -> {
             if (error != null) {
                 streams.release();
             }
-        }).thenApply(follower -> new EventStream(follower, scope, limits.heartbeat(), call.loop(), streams::release)
-                .response());
+        }).thenApply(follower -> new EventStream(follower, lease, scope, limits.heartbeat(), call.loop(),
+                streams::release).response());
     }
 
     private void acquire(Semaphore permits, String what) {
