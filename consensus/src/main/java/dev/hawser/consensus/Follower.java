@@ -107,8 +107,13 @@ final class Follower implements Role {
             Position mine = chain.position(theirs.index());
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
                     && mine.term() == replica.term() && run.seal().node() == from.node()) {
-                if (chain.canCutAfter(before) && wasSealedByStolenKey(from)) {
-                    return null;
+                Tip tip = chain.tip();
+                if (tip != null && tip.seal().signer().rank() < from.keyRank() && chain.canCutAfter(before)) {
+                    // A retired key's holder may have fed this replica before it knew. The leader's newer key is not
+                    // to blame, and overrules that once the directory shows the retirement.
+                    return host.membership().keyFloor(from.node()) > tip.seal().signer().rank()
+                            ? null
+                            : Rejection.CONFLICT;
                 }
                 replica.distrust(run.seal());
                 if (replica.distrusts(from.node(), from.keyRank())) {
@@ -126,13 +131,6 @@ final class Follower implements Role {
             return Rejection.CONFLICT;
         }
         return null;
-    }
-
-    /** A retired key's holder may have fed this replica before it knew. The leader's newer key overrules that. */
-    private boolean wasSealedByStolenKey(Peer leader) {
-        Tip tip = chain.tip();
-        return tip != null && tip.seal().signer().rank() < Math.min(leader.keyRank(),
-                host.membership().keyFloor(leader.node()));
     }
 
     /** The leader asks where this log ends, having sent everything through {@code sent}. */

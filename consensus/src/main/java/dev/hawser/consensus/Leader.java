@@ -37,6 +37,7 @@ final class Leader implements Role {
     private boolean rosterDue = true;
     private boolean reviewLater;
     private long plannedAtVersion;
+    private long plannedWithKey;
     private long quorateAt;
     private int successor;
     private long handOverAt;
@@ -203,7 +204,9 @@ final class Leader implements Role {
             feeder.tick();
         }
         becomeReady();
-        if (plannedAtVersion != host.membership().version() || !chain.rosterIsCommitted() || isMoving()) {
+        if (plannedAtVersion != host.membership().version() || plannedWithKey != host.keyRank()
+                || !chain.rosterIsCommitted() || isMoving()) {
+            plannedWithKey = host.keyRank();
             plannedAtVersion = host.membership().version();
             reviewLater = true;
         }

@@ -56,6 +56,8 @@ final class Watch {
     void heardLeader() {
         heardAt = host.now();
         campaign = null;
+        // A key that is distrusted is not heard, so the leader has been given a new one.
+        dismissed = false;
     }
 
     void dismissLeader() {
