@@ -213,6 +213,14 @@
             <configuration combine.self="override">
               <proc>none</proc>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration combine.self="override">
+                  <proc>none</proc>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

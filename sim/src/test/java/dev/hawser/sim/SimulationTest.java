@@ -29,7 +29,7 @@ class SimulationTest {
             }
             missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
         }
-        // Too rare to count on in so few seeds. KnownFaultsTest and DraftTracesTest reach each on purpose.
+        // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
         missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
         assertEquals(Set.of(), missed);
     }

@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
@@ -54,18 +55,16 @@ public final class Recovery {
         await(this::unsettled);
         List<String> key = new ArrayList<>();
         String tenant = "last-tenant-" + world.scheduler.now();
-        operator.createTenant(tenant, world.shape.shards(), key::add);
+        operator.createTenant(tenant, Math.min(world.shape.shards(), Limits.TENANT_SHARDS), key::add);
         await(() -> key.isEmpty() ? "an order is not applied" : null);
-        for (int shard = 0; shard < world.shape.shards(); shard++) {
-            serve(tenant, key.getFirst(), shard);
-        }
+        ShardRange range = Objects.requireNonNull(world.history.directory().tenant(tenant)).shards();
+        range.shards().forEach(shard -> serve(tenant, range, key.getFirst(), shard));
         await(this::unsettled);
         await(this::unreadable);
         world.tell(Watcher::finished);
     }
 
-    private void serve(String tenant, String key, int shard) {
-        ShardRange range = Objects.requireNonNull(world.history.directory().tenant(tenant)).shards();
+    private void serve(String tenant, ShardRange range, String key, int shard) {
         String stream = IntStream.iterate(0, i -> i + 1).mapToObj(i -> "s" + i)
                 .filter(name -> range.shardOf(name) == shard).findFirst().orElseThrow();
         Request append = new Request.Append(key, tenant, stream, 0, List.of(Event.json("last" + ++probes, "", "1")));

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -104,6 +105,7 @@ public final class Lies {
             case Integer number -> (int) otherNumber(number, Integer.MAX_VALUE - 1);
             case Boolean flag -> !flag;
             case String text -> text + "x";
+            case Set<?> names -> Set.of("x" + names.size());
             case Hash hash -> new Hash(hash.a(), hash.b(), hash.c(), hash.d() ^ 1L << dice.nextInt(Long.SIZE));
             case Id128 id -> new Id128(id.high() ^ 1L << dice.nextInt(Long.SIZE), id.low());
             case byte[] bytes -> {

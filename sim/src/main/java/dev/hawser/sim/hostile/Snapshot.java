@@ -30,6 +30,9 @@ final class Snapshot {
     private static final Set<String> RESENDING = Set.of("resendAsked", "sent", "divergedTerm", "loading", "rewoundTo",
             "rewoundAt");
 
+    /** Left out, so that a part which is made when first needed is the same empty as absent. */
+    private static final Set<Object> BLANKS = Set.of(0, 0L, false);
+
     private static final ClassValue<Field[]> FIELDS = new ClassValue<>() {
         @Override
         protected Field[] computeValue(Class<?> type) {
@@ -46,7 +49,7 @@ final class Snapshot {
     };
 
     private final List<String> names = new ArrayList<>(512);
-    private final List<@Nullable Object> values = new ArrayList<>(512);
+    private final List<Object> values = new ArrayList<>(512);
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(64));
 
     Snapshot(Boot boot) {
@@ -67,10 +70,10 @@ final class Snapshot {
             add(name, items.size());
             items.forEach(item -> add(name, item));
         } else if (value instanceof long[] words) {
-            Arrays.stream(words).forEach(word -> add(name, word));
+            add(name, Arrays.toString(words));
         } else if (value instanceof Map<?, ?> map) {
             add(name, map.values());
-        } else {
+        } else if (value != null && !BLANKS.contains(value)) {
             // What is left is immutable, or lies outside the replica.
             names.add(name);
             values.add(value);
@@ -91,10 +94,11 @@ final class Snapshot {
     @Nullable
     String changeSince(Snapshot before) {
         for (int i = 0; i < Math.min(values.size(), before.values.size()); i++) {
-            if (!Objects.equals(values.get(i), before.values.get(i))) {
-                return names.get(i) + " went from " + before.values.get(i) + " to " + values.get(i);
+            if (!values.get(i).equals(before.values.get(i)) || !names.get(i).equals(before.names.get(i))) {
+                return before.names.get(i) + " = " + before.values.get(i) + " gave way to " + names.get(i) + " = "
+                        + values.get(i);
             }
         }
-        return values.size() == before.values.size() ? null : "the number of fields";
+        return values.size() == before.values.size() ? null : "a field was set or cleared";
     }
 }

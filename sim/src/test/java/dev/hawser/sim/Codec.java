@@ -1,0 +1,66 @@
+package dev.hawser.sim;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.Outcome;
+import dev.hawser.directory.Topology;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** One wire format. Its bytes either are refused as malformed, or are the only encoding of a value. */
+record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> write, Function<WireReader, T> read) {
+
+    static List<Codec<?>> all(Hash cluster) {
+        return List.of(of(Frame.class, Frame::write, Frame::read),
+                of(Request.class, Request::write, Request::read),
+                of(Reply.class, Reply::write, Reply::read),
+                of(Run.class, Run::write, in -> Run.read(cluster, in)),
+                of(Delta.class, Delta::write, in -> Delta.read(cluster, in)),
+                of(Promise.class, Promise::write, Promise::read),
+                of(Topology.class, Topology::write, Topology::read),
+                of(Change.class, Change::write, Change::read),
+                of(Outcome.class, Outcome::write, Outcome::read));
+    }
+
+    private static <T> Codec<T> of(Class<T> type, BiConsumer<T, WireWriter> write, Function<WireReader, T> read) {
+        return new Codec<>(type.getSimpleName(), type, write, read);
+    }
+
+    byte[] encode(Object value) {
+        WireWriter out = new WireWriter();
+        write.accept(type.cast(value), out);
+        return out.toBytes();
+    }
+
+    /** Returns the value, or null if the bytes are malformed. Any other exception is a bug. */
+    T check(byte[] bytes) {
+        T value;
+        try {
+            value = WireReader.whole(bytes, read);
+        } catch (MalformedException refused) {
+            return null;
+        }
+        // A credential's tenants are a set. Orders are signed as bytes, so a second spelling gains nothing.
+        if (!(value instanceof Change.IssueCredential)) {
+            assertArrayEquals(bytes, encode(value), name + " has a second encoding");
+        }
+        return value;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

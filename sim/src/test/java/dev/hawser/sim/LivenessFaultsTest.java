@@ -1,0 +1,167 @@
+package dev.hawser.sim;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that stalled other systems, or made them serve stale reads. The bounds are in simulated time. */
+class LivenessFaultsTest {
+    private static long elections(Stage s) {
+        return s.world.timesReached(Landmark.ELECTION) + s.world.timesReached(Landmark.JOINT_ELECTION);
+    }
+
+    /** Checking signatures takes no simulated time, so a lagging link stands in for a slow one. */
+    @Test
+    void row20CatchUpOverloadAndMovesTogetherCauseNoElection() {
+        Stage.play(1, Shape.plain(7, 5, 12), s -> {
+            s.e.kill();
+            for (int i = 0; i < 100; i++) {
+                s.commit(s.nodes, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            // No shard is handed back to E, or away from its leader, so any election is an unwanted one.
+            s.run(2 * SECOND);
+            for (int shard = DIRECTORY; shard < 12; shard++) {
+                int id = shard;
+                int leader = s.network.running().stream().filter(boot -> boot.leads(id)).findFirst().orElseThrow()
+                        .node();
+                s.operator.move(shard, Stream.concat(Stream.of(leader, s.e.node),
+                        s.world.dice.shuffled(s.nodes).stream().map(node -> node.node)).distinct().limit(5).toList());
+            }
+            long before = elections(s);
+            s.e.start();
+            s.network.lag(s.e, 100 * MILLI);
+            List<Call> flood = Stream.generate(() -> s.send(s.a, s.newAppend(Request.Append.ANY_VERSION, 30_000)))
+                    .limit(200).toList();
+
+            Map<Boolean, List<Reply>> saved = flood.stream().map(s::await)
+                    .collect(Collectors.partitioningBy(Reply.Appended.class::isInstance));
+            assertFalse(saved.get(true).isEmpty());
+            assertFalse(saved.get(false).isEmpty());
+            saved.get(false).forEach(reply -> assertRefused(reply, ErrorCode.OVERLOADED));
+            s.settle();
+            assertEquals(before, elections(s));
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend()));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"both ways", "from A", "to A"})
+    void row22ALeaderThatReachesOnlyOneFollowerIsReplacedWithinTwoSeconds(String lost) {
+        Stage.play(s -> {
+            s.isolate(s.e);
+            if (!lost.equals("to A")) {
+                s.network.silence(List.of(s.a), List.of(s.c, s.d));
+            }
+            if (!lost.equals("from A")) {
+                s.network.silence(List.of(s.c, s.d), List.of(s.a));
+            }
+            s.within(2 * SECOND, "B, C and D elect", () -> s.anyLeads(s.b, s.c, s.d) && !s.anyLeads(s.a));
+            assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE, ErrorCode.MISROUTED);
+            s.commit(s.b, s.c, s.d);
+        });
+    }
+
+    @Test
+    void row23EveryShardOfALeaderWithAHungDiskIsLedElsewhereWithinASecondOfAWrite() {
+        Stage.play(5, 10, s -> {
+            s.run(60 * SECOND);
+            List<Integer> led = IntStream.range(0, 10).filter(s.a.boot()::leads).boxed().toList();
+            assertTrue(led.size() > 1);
+            s.a.stallDisk(true);
+            s.send(s.a, s.newAppend());
+            s.within(SECOND, "its idle shards move too", () -> led.stream().allMatch(shard -> s.allBut(s.a).stream()
+                    .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
+        });
+    }
+
+    @Test
+    void row23ABriefStallCausesNoElection() {
+        Stage.play(5, 10, s -> {
+            s.run(10 * SECOND);
+            long before = elections(s);
+            s.a.stallDisk(true);
+            Call x = s.send(s.a, s.newAppend());
+            s.run(400 * MILLI);
+            s.a.stallDisk(false);
+            s.run(3 * SECOND);
+            assertInstanceOf(Reply.Appended.class, x.reply());
+            assertEquals(before, elections(s));
+        });
+    }
+
+    @Test
+    void row24DelayedAnswersDoNotConfirmADeposedLeader() {
+        Stage.play(s -> {
+            Stage.Dam answers = s.dam(Message.Ack.class, s.a);
+            Call early = s.send(s.a, s.newRead(null));
+            s.until("the answers are on their way", () -> answers.held.size() >= 4);
+            s.a.boot().pause(true);
+            s.isolate(s.a);
+            s.until("B wins", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+            Call atNewLeader = s.send(s.b, s.newRead(null));
+            Reply.Appended x = s.commit(s.b, s.c, s.d, s.e);
+            assertTrue(assertInstanceOf(Reply.Page.class, s.await(atNewLeader)).head() >= x.version() - 1);
+
+            s.a.boot().pause(false);
+            Call fresh = s.send(s.a, s.newRead(null));
+            Call withToken = s.send(s.a, s.newRead(x.token()));
+            s.run(5 * MILLI);
+            answers.held.subList(4, answers.held.size()).clear();
+            answers.release();
+            // The first read began before X, and the checks allow it to miss X.
+            s.await(early);
+            assertRefused(s.await(fresh), ErrorCode.UNAVAILABLE);
+            assertRefused(s.await(withToken), ErrorCode.BEHIND);
+        });
+    }
+
+    @Test
+    void theMinoritySideRefusesWritesAndCallsOneUnderWayUnknown() {
+        Stage.play(s -> {
+            s.isolate(s.a, s.b);
+            assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);
+            for (Machine node : List.of(s.a, s.b)) {
+                assertTrue(assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message()
+                        .contains("no majority"));
+            }
+            s.commit(s.c, s.d, s.e);
+        });
+    }
+
+    @Test
+    void aMajorityThatRestartedWaitsForTheMissingNodeUntilItIsVouchedFor() {
+        Stage.play(s -> {
+            Reply.Appended x = s.commit();
+            s.nodes.forEach(Machine::cutPower);
+            s.allBut(s.e).forEach(Machine::start);
+            s.never(10 * SECOND, "unsure members elect", () -> s.anyLeads(s.a, s.b, s.c, s.d));
+            String advice = assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message();
+            assertTrue(advice.contains("node " + s.e.node) && advice.contains("hawser node vouch"), advice);
+
+            List.of(s.a, s.b, s.c).forEach(node -> s.operator.vouch(node.boot(), false));
+            assertEquals(x.version() + 1, s.commit().version());
+        });
+    }
+}

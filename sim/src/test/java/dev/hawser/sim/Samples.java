@@ -1,0 +1,105 @@
+package dev.hawser.sim;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.directory.Access;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.Credential;
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.sim.act.Clients;
+import dev.hawser.sim.act.Operator;
+import dev.hawser.sim.act.Recovery;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Keys;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.sim.world.Watcher;
+import dev.hawser.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A small cluster that has been through a failover, a move and a rotation, and the values that it produced. */
+final class Samples {
+    final World world = new World(new Dice(1), Shape.plain(4, 3, 2), null);
+    final List<Object> values = new ArrayList<>();
+
+    Samples() {
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Boot from, int to, Message message) {
+                values.add(new Frame(world.cluster(), List.of(message)));
+                if (message instanceof Message.Deltas deltas) {
+                    values.addAll(deltas.deltas());
+                    deltas.deltas().forEach(delta -> values
+                            .add(new Frame(world.cluster(),
+                                    List.of(new Message.Proven(DIRECTORY, delta.checkpoint())))));
+                }
+            }
+
+            @Override
+            public void storing(Boot boot, Run run) {
+                values.add(run);
+                values.add(boot.engine().replica(run.shard()).promise());
+                values.add(new Frame(world.cluster(),
+                        List.of(new Message.Fetch(run.shard(), run.first().index()),
+                                new Message.Copy(run.shard(), run))));
+            }
+
+            @Override
+            public void answered(Call call, Reply reply) {
+                values.add(call.request);
+                values.add(reply);
+            }
+        });
+        play();
+        addWhatOnlyOperatorsSend();
+    }
+
+    private void play() {
+        Operator operator = new Operator(world);
+        Clients clients = new Clients(world, operator);
+        world.machines().forEach(Machine::start);
+        clients.addTenant();
+        clients.start(100 * MILLI);
+        world.scheduler.run(2 * SECOND);
+        world.machine(1).kill();
+        world.machine(1).start();
+        operator.vouch(world.machine(1).boot(), false);
+        operator.move(0, List.of(3, 2, 1));
+        operator.rotateAuthority();
+        world.scheduler.run(6 * SECOND);
+        clients.stop();
+        new Recovery(world, operator, () -> {}).run();
+    }
+
+    private void addWhatOnlyOperatorsSend() {
+        Directory directory = world.history.directory();
+        String key = world.keys.adminKey();
+        values.addAll(directory.audit().toList());
+        values.addAll(List.of(directory.topology(), directory.routes(), new Request.Locate(key, "tenant-1"),
+                new Request.Routes(key), new Request.Call(key, "status", new byte[]{1}),
+                new Reply.Result(new byte[]{2}),
+                new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),
+                new Change.SetQuota("tenant", 4), new Change.RevokeCredential(5), new Change.AddNode(Keys.spec(6)),
+                new Change.IssueCredential(Credential.of(new Id128(7, 8), Access.READ, List.of("tenant"), "label")),
+                new Change.DrainNode(1), new Change.RemoveNode(2), new Change.RestoreNode(3),
+                new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
+                new Change.PublishAuthority(directory.topology().authorities().getLast()),
+                new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
+    }
+
+    <T> List<T> of(Class<T> type) {
+        return values.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+}
