@@ -66,6 +66,9 @@ public interface Host {
     /** Takes a place among the elections that this node runs at once, if one is free. */
     boolean mayStand(boolean preferred);
 
-    /** Whether a leader may hand a shard over now. Rationed, so that hundreds of shards do not pause together. */
-    boolean mayHandOver();
+    /**
+     * Whether a leader may start a hand-over or an unhurried roster change now. These are rationed, so that thousands
+     * of shards do not do so together and hold up appends.
+     */
+    boolean mayStartChore();
 }

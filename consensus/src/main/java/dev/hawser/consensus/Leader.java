@@ -211,8 +211,8 @@ final class Leader implements Role {
             reviewLater = true;
         }
         if (reviewLater && takesProposals() && chain.rosterIsCommitted()) {
-            reviewLater = false;
-            if (!planner().next().equals(chain.roster())) {
+            reviewLater = !planner().next().equals(chain.roster());
+            if (reviewLater && host.mayStartChore()) {
                 reviewRoster();
             }
         }
@@ -269,7 +269,7 @@ final class Leader implements Role {
         }
         for (int node : leaving ? preferred : preferred.subList(0, 1)) {
             Feeder feeder = feeder(node);
-            if (feeder != null && feeder.isFit() && host.mayHandOver()) {
+            if (feeder != null && feeder.isFit() && host.mayStartChore()) {
                 successor = node;
                 handOverAt = host.now();
                 finishHandOver();

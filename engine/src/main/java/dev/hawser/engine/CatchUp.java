@@ -15,7 +15,7 @@ final class CatchUp {
     /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
     private static final int MAX_BATCH_BYTES = 12 << 20;
     private static final int LOADS_PER_TASK = 16;
-    private static final int TASKS_PER_PEER = 4;
+    private static final int TASKS_PER_PEER = 8;
 
     private record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then) {}
 

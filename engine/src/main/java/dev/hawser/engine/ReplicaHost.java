@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 final class ReplicaHost implements Host, Peers {
-    private static final int HAND_OVERS_PER_TICK = 16;
+    private static final long CHORE_NANOS = 3_000_000;
+    private static final int CHORES_AT_ONCE = 16;
 
     final CampaignWindow campaigns;
 
@@ -31,7 +32,7 @@ final class ReplicaHost implements Host, Peers {
     private final CatchUp catchUp;
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
-    private int handOvers;
+    private long nextChoreAt;
 
     ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp) {
         this.loop = loop;
@@ -39,11 +40,8 @@ final class ReplicaHost implements Host, Peers {
         this.liveness = liveness;
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
+        nextChoreAt = loop.now();
         campaigns = new CampaignWindow(timing.patience() / 2);
-    }
-
-    void tick() {
-        handOvers = 0;
     }
 
     void remember(Vouch vouch) {
@@ -151,8 +149,12 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean mayHandOver() {
-        return handOvers++ < HAND_OVERS_PER_TICK;
+    public boolean mayStartChore() {
+        long waited = Math.min(loop.now() - nextChoreAt, CHORES_AT_ONCE * CHORE_NANOS);
+        if (waited >= 0) {
+            nextChoreAt = loop.now() - waited + CHORE_NANOS;
+        }
+        return waited >= 0;
     }
 
     @Override

@@ -127,7 +127,6 @@ final class ShardSet {
      * replicas would hold up appends for milliseconds, so unless there is news they take turns.
      */
     boolean tick(boolean news) {
-        host.tick();
         waits.tick();
         boolean everyone = news || versionSeen != loop.directory.version();
         versionSeen = loop.directory.version();

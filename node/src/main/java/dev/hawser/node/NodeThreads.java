@@ -36,7 +36,7 @@ public final class NodeThreads implements AutoCloseable {
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
         groupedReads = new BatchingExecutor(reads);
-        bulk = pool("hawser-bulk", Math.clamp(cores / 4, 1, 4));
+        bulk = pool("hawser-bulk", Math.clamp(cores, 2, 12));
     }
 
     /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
