@@ -108,8 +108,7 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
     public String text() {
         List<String> lines = new ArrayList<>();
         lines.add("%-20s %6s %14s %14s".formatted("fault", "count", "longest stall", "client errors"));
-        faults.forEach((kind, effect) -> lines.add("%-20s %6s %,11d ms %,14d".formatted(kind,
-                effect.count() == 0 ? "" : effect.count(), effect.longestStallMs(), effect.clientErrors())));
+        faults.forEach((kind, effect) -> lines.add("%-20s %6s %14s %,14d".formatted(kind, effect.count() == 0 ? "" : effect.count(), effect.longestStallMs() == 0 ? "-" : "%,d ms".formatted(effect.longestStallMs()), effect.clientErrors())));
         lines.add("");
         checked.forEach((what, count) -> lines.add("%,12d %s".formatted(count, what.replace('_', ' '))));
         lines.add("");

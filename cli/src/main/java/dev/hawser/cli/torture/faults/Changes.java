@@ -42,7 +42,7 @@ final class Changes {
         String node = step.victims(1).getFirst().toString();
         step.operate("node", "drain", node);
         step.operate("node", "restore", node);
-        step.operate("shards", "rebalance");
+        rebalance(step);
     }
 
     static void add(Step step) throws IOException, InterruptedException {
@@ -53,7 +53,7 @@ final class Changes {
                 node.zone(), "--out", step.rig.bundleOf(node.id()).toString());
         step.rig.startAdded(node.id());
         step.aimAtEveryone();
-        step.operate("shards", "rebalance");
+        rebalance(step);
     }
 
     /** The node is left running, and clients go on asking it. */
@@ -79,6 +79,10 @@ final class Changes {
         step.note("rebuilt after " + (System.nanoTime() - start) / 1_000_000 + " ms");
         ProcessFaults.restart(step, nodes);
         step.operate("node", "restore", String.valueOf(node));
-        step.operate("shards", "rebalance");
+        rebalance(step);
+    }
+
+    private static void rebalance(Step step) throws InterruptedException {
+        step.operate("shards", "rebalance", "--measure", "1");
     }
 }
