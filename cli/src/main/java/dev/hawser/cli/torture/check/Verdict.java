@@ -95,7 +95,8 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
         }
         for (Line.Append append : history.all(Line.Append.class)) {
             if (append.call().via() == Call.Via.CLIENT && append.call().inconclusive()) {
-                effects.merge(causeAt(causes, append.call().start()), new Effect(0, 0, 1), Effect::plus);
+                effects.merge(causeAt(causes, (append.call().start() + append.call().end()) / 2), new Effect(0, 0, 1),
+                        Effect::plus);
             }
         }
         return effects;
@@ -108,7 +109,10 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
     public String text() {
         List<String> lines = new ArrayList<>();
         lines.add("%-20s %6s %14s %14s".formatted("fault", "count", "longest stall", "client errors"));
-        faults.forEach((kind, effect) -> lines.add("%-20s %6s %14s %,14d".formatted(kind, effect.count() == 0 ? "" : effect.count(), effect.longestStallMs() == 0 ? "-" : "%,d ms".formatted(effect.longestStallMs()), effect.clientErrors())));
+        faults.forEach((kind,
+                effect) -> lines.add("%-20s %6s %14s %,14d".formatted(kind, effect.count() == 0 ? "" : effect.count(),
+                        effect.longestStallMs() == 0 ? "-" : "%,d ms".formatted(effect.longestStallMs()),
+                        effect.clientErrors())));
         lines.add("");
         checked.forEach((what, count) -> lines.add("%,12d %s".formatted(count, what.replace('_', ' '))));
         lines.add("");

@@ -3,6 +3,7 @@ package dev.hawser.cli.torture.faults;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.torture.history.Line;
+import dev.hawser.cli.torture.rig.Health;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -70,7 +71,7 @@ final class Changes {
         int node = nodes.getFirst();
         ProcessFaults.crash(step, nodes);
         long start = System.nanoTime();
-        while (!step.admin.directory().topology().hostedShards(node).isEmpty()) {
+        while (!Health.status(step.admin).topology().hostedShards(node).isEmpty()) {
             if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
                 throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
             }

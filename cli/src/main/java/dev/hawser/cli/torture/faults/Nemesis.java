@@ -39,6 +39,7 @@ public final class Nemesis {
     }
 
     public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    private static final Duration WARM_UP = Duration.ofSeconds(5);
     private static final Duration CALM = Duration.ofMillis(400);
 
     private final Stage stage;
@@ -84,19 +85,19 @@ public final class Nemesis {
     }
 
     public void run(Scenario scenario) throws InterruptedException {
-        Thread.sleep(CALM.multipliedBy(10));
-        for (List<Named> step : scenario.steps(rig.members())) {
+        Thread.sleep(WARM_UP);
+        for (List<Named> step : scenario.steps(rig)) {
             if (!take(step)) {
                 return;
             }
         }
-        Thread.sleep(CALM.multipliedBy(10));
+
     }
 
     /** Returns false if the cluster did not recover, since further faults could then exceed what is promised. */
     private boolean take(List<Named> faults) throws InterruptedException {
         Recorder recorder = stage.recorder();
-        ClusterStatus before = stage.admin().status();
+        ClusterStatus before = Health.status(stage.admin());
         List<Step> steps = faults.stream()
                 .map(_ -> new Step(stage, disks, before, faults.size() == 1, random.split())).toList();
         long start = recorder.now();
@@ -119,6 +120,7 @@ public final class Nemesis {
                 wrong == null ? "whole " + (recorder.now() - end) / 1000 + " ms later" : "NO RECOVERY"));
         if (wrong != null) {
             recorder.stuck("after " + detail + ": " + wrong);
+            rig.network.heal();
             return false;
         }
         Thread.sleep(CALM);

@@ -2,6 +2,7 @@ package dev.hawser.cli.torture.faults;
 
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.torture.rig.Network;
+import dev.hawser.cli.torture.rig.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 
 /** A fixed list of faults, on a cluster of the size that it needs. */
 public enum Scenario {
+    /** One fault of each main sort, on a small cluster. */
+    QUICK(5, 8, 100),
     /** Any two nodes killed, all five, a partition, emptied disks and old disks. */
     CRASHES(5, 64, 1000),
     /** Every key rotates, and then a leader is removed, each while the proxies hold 50,000 TLS records. */
@@ -41,9 +44,12 @@ public enum Scenario {
     }
 
     /** The faults of one step happen at once. */
-    List<List<Nemesis.Named>> steps(List<Integer> members) {
+    List<List<Nemesis.Named>> steps(Rig rig) {
         return switch (this) {
-            case CRASHES -> Stream.concat(everyPair(members),
+            case QUICK -> Stream.of(FaultKind.PARTITION, FaultKind.STALLED_MAJORITY, FaultKind.KILL_TWO,
+                    FaultKind.ROTATE, FaultKind.MOVE, FaultKind.OLD_DISK).filter(kind -> kind.possibleOn(rig))
+                    .map(Nemesis.Named::of).map(List::of).toList();
+            case CRASHES -> Stream.concat(everyPair(rig.members()),
                     Stream.of(FaultKind.KILL_ALL, FaultKind.PARTITION, FaultKind.PARTITION, FaultKind.EMPTY_DISK,
                             FaultKind.OLD_DISK, FaultKind.KILL_ALL_BAD_DISKS).map(Nemesis.Named::of))
                     .map(List::of).toList();
