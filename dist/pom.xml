@@ -115,7 +115,7 @@
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <tarball>${project.build.directory}/hawser-${project.version}.tar.gz</tarball>
-            <checkout>${project.basedir}/..</checkout>
+            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
           </systemPropertyVariables>
         </configuration>
         <executions>

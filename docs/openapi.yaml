@@ -58,8 +58,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/stream'
-        - {name: version, in: query, schema: {type: integer, format: int64, minimum: 1}}
-        - {name: id, in: query, schema: {type: string}}
+        - $ref: '#/components/parameters/version'
+        - $ref: '#/components/parameters/id'
       responses:
         '200':
           description: A receipt, as formats.md defines it.
@@ -206,6 +206,8 @@ components:
     key: {type: http, scheme: bearer}
     keyAsPassword: {type: http, scheme: basic, description: 'For browsers: any user name, and the key as the password.'}
   parameters:
+    version: {name: version, in: query, description: An event's version., schema: {type: integer, format: int64, minimum: 1}}
+    id: {name: id, in: query, description: An event's id., schema: {type: string}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}

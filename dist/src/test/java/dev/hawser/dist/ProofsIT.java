@@ -38,7 +38,6 @@ class ProofsIT {
     static Path dir;
     private static Installed auditor;
     private static String clusterId;
-    private static int survivor;
 
     @BeforeAll
     static void takeProofsThenStop() throws Exception {
@@ -54,7 +53,6 @@ class ProofsIT {
             hawser.run("receipt", "acme", "account", "1", "--out", "before.json").ok();
 
             List<Integer> directory = cluster.genesis().voters(Shards.DIRECTORY);
-            survivor = directory.getLast();
             hawser.run("node", "remove", "" + directory.get(0)).ok();
             hawser.run("keys", "rotate", "--authority").ok();
             hawser.run("shards", "move", "--count", "2").ok();
@@ -137,7 +135,9 @@ class ProofsIT {
         for (LocalNode node : LocalCluster.open(dir.resolve("cluster")).nodes()) {
             assertTrue(FolderAudit.verify(node.data(), root, _ -> {}).entries() > 0);
         }
-        String data = "cluster/node-" + survivor + "/data";
+        JsonNode verdict = auditor.run("verify", "after.json", "--trust", "root.pem", "--json").json();
+        JsonNode entry = verdict.get("entry");
+        String data = "cluster/node-" + verdict.at("/signers/0") + "/data";
         auditor.run("verify", "--data", data, "--trust", "root.pem").ok();
         try (Stream<Path> files = Files.walk(dir.resolve(data))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -148,6 +148,7 @@ class ProofsIT {
                 }
             }
         }
-        auditor.run("verify", "--data", data, "--trust", "root.pem").fails(1, "fail their checksum");
+        auditor.run("verify", "--data", data, "--trust", "root.pem")
+                .fails(1, "shard " + entry.get("shard") + ", entry " + entry.get("index") + ": damaged");
     }
 }

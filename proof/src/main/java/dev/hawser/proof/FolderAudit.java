@@ -57,7 +57,13 @@ public final class FolderAudit {
             } catch (ProofException e) {
                 throw damage.isEmpty() ? e : new ProofException(describe(damage) + "; then " + e.getMessage());
             }
-            ProofException.require(damage.isEmpty(), damage.isEmpty() ? "" : describe(damage));
+            if (!damage.isEmpty()) {
+                // Damaged bytes cannot say whose they were; the gap that they leave in a chain can, unless
+                // older damage has left gaps too.
+                throw scan.gaps().entrySet().stream().filter(_ -> damage.equals(scan.damage())).findFirst()
+                        .map(gap -> ProofException.at(gap.getKey(), gap.getValue(), "damaged: " + describe(damage)))
+                        .orElseGet(() -> new ProofException(describe(damage)));
+            }
             int shards = (int) audit.chains.keySet().stream().filter(shard -> shard != Shards.DIRECTORY).count();
             return new Summary(genesis.cluster(), scan.node(), shards, audit.entries, audit.events);
         } catch (MalformedException e) {

@@ -14,9 +14,12 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,6 +49,7 @@ public final class FolderScan {
     private final LogReader reader;
     private final Catalog outline;
     private final List<Damage> damage = new ArrayList<>();
+    private final Map<Integer, Long> gaps = new LinkedHashMap<>();
 
     private FolderScan(Disk disk) throws IOException {
         this.disk = disk;
@@ -72,6 +76,11 @@ public final class FolderScan {
         return List.copyOf(damage);
     }
 
+    /** After {@link #forEachRun}: each shard's first missing index that later runs follow, in the log's order. */
+    public Map<Integer, Long> gaps() {
+        return Collections.unmodifiableMap(gaps);
+    }
+
     /** The shards that have a replica here, in order. */
     public List<Integer> shards() {
         return outline.replicas().stream().map(replica -> replica.shard).sorted().toList();
@@ -90,6 +99,7 @@ public final class FolderScan {
     public void forEachRun(Visitor visitor) throws IOException {
         Catalog catalog = emptyCatalog();
         HeldRuns held = new HeldRuns();
+        Map<Integer, Long> ends = new HashMap<>();
         Replay replay = new Replay(catalog, (_, run) -> visitor.run(held.take(run.address()), true));
         try {
             scan(record -> {
@@ -99,6 +109,12 @@ public final class FolderScan {
                 }
                 if (record.kind() == LogRecord.Kind.RUN) {
                     RunCodec.Decoded decoded = RunCodec.decode(cluster(), record);
+                    long next = ends.getOrDefault(record.shard(), 0L) + 1;
+                    if (decoded.run().first().index() > next) {
+                        gaps.putIfAbsent(record.shard(), next);
+                    } else {
+                        ends.put(record.shard(), decoded.run().last().index());
+                    }
                     replay.run(record, decoded);
                     held.put(record.address(), decoded.run());
                 } else {

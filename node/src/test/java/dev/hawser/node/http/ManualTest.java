@@ -10,6 +10,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.node.Await;
 import dev.hawser.node.http.HttpCluster.Answer;
 import dev.hawser.protocol.gate.Rejection;
@@ -77,11 +78,13 @@ class ManualTest {
         assertEquals(new TreeSet<>(HttpServer.assemble(cluster.nodes.node(1)).router().operations()), described);
 
         cluster.tenant("x", 1);
+        cluster.nodes.admin().append("x", "x", List.of(Event.json("x", "", "1")));
         Await.until("ready", () -> cluster.get(1, "", "/readyz").status() == 200);
         for (String operation : described) {
             if (operation.startsWith("GET ")) {
                 String path = operation.substring(4).replaceAll("\\{\\w+}", "x");
-                assertEquals(200, exchange(cluster.nodes.founded().admin().key(), "GET", path, "").status(), path);
+                String target = path.replace("/receipt", "/receipt?id=x");
+                assertEquals(200, exchange(cluster.nodes.founded().admin().key(), "GET", target, "").status(), path);
                 boolean open = operation("GET", path).path("security").toString().equals("[]");
                 assertEquals(open ? 200 : 401, exchange("", "GET", path, "").status(), path);
             }
