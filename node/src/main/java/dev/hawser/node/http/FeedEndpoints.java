@@ -86,7 +86,7 @@ final class FeedEndpoints {
         call.target().allow("cursor", "limit");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
-        FeedLease lease = new FeedLease(backend::send, memory);
+        FeedLease lease = new FeedLease(backend::send, memory, limits.bufferedBytes());
         Feeds feeds = new Feeds(lease, key, backend.cluster(), call.loop());
         if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
             acquire(pages, "feed pages");

@@ -14,26 +14,31 @@ import java.util.concurrent.atomic.AtomicLong;
 final class FeedLease implements Feeds.Sender {
     /** Needs no share, so readers that keep up go on while others hold all the memory. */
     private static final long FREE_BYTES = 128 << 10;
+    private static final int SHORT_PAGE_EVENTS = 8;
     private static final int EVENT_OVERHEAD_BYTES = 512;
 
     private final Feeds.Sender sender;
     private final AtomicLong available;
+    private final long limit;
     private long fetched;
     private long sending;
     private long taken;
     private boolean closed;
 
-    /** {@code available} is shared by all the node's readers. */
-    FeedLease(Feeds.Sender sender, AtomicLong available) {
+    /** {@code available} is what all the node's readers have left of {@code limit}. */
+    FeedLease(Feeds.Sender sender, AtomicLong available, long limit) {
         this.sender = sender;
         this.available = available;
+        this.limit = limit;
     }
 
     @Override
     public CompletableFuture<Reply> send(Request request) {
-        return sender.send(request).thenApply(reply -> reply instanceof Reply.FeedPage page && !admit(page)
-                ? Reply.Failure.of(ErrorCode.OVERLOADED, "this node is holding too many events for feed readers; retry")
-                : reply);
+        return sender.send(request instanceof Request.Feed feed ? affordable(feed) : request)
+                .thenApply(reply -> reply instanceof Reply.FeedPage page && !admit(page)
+                        ? Reply.Failure.of(ErrorCode.OVERLOADED,
+                                "this node is holding too many events for feed readers; retry")
+                        : reply);
     }
 
     /** All that was fetched is now on its way to the reader. */
@@ -51,6 +56,14 @@ final class FeedLease implements Feeds.Sender {
     synchronized void close() {
         closed = true;
         resize(0);
+    }
+
+    /** Short pages while memory is short: a stalled reader then fills its window and stops, instead of retrying. */
+    private Request affordable(Request.Feed feed) {
+        return available.get() > limit / 2 || feed.limit() <= SHORT_PAGE_EVENTS
+                ? feed
+                : new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), feed.after(),
+                        SHORT_PAGE_EVENTS, feed.waitMillis());
     }
 
     private boolean admit(Reply.FeedPage page) {

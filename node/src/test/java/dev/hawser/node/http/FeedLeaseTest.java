@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,14 +38,29 @@ class FeedLeaseTest {
         assertEquals(2 * MIB, available.get());
     }
 
-    /** Its sender answers with as many bytes as the request's limit. */
+    @Test
+    void pagesAreShortWhileMemoryIsShort() {
+        List<Integer> limits = new ArrayList<>();
+        FeedLease lease = new FeedLease(request -> {
+            limits.add(((Request.Feed) request).limit());
+            return CompletableFuture.completedFuture(new Reply.FeedPage(List.of(), 0, false));
+        }, available, 2 * MIB);
+        Request request = new Request.Feed("key", "t", null, 0, 0, 500, 0);
+        lease.send(request).join();
+        assertTrue(fetch(lease(), 3 * MIB / 2));
+        lease.send(request).join();
+        assertEquals(List.of(500, 8), limits);
+    }
+
+    /** Its sender answers with one event, as long as the request's {@code after}. */
     private FeedLease lease() {
         return new FeedLease(request -> CompletableFuture.completedFuture(new Reply.FeedPage(List.of(
-                new StoredEvent("t", "s", 1, 1, 0, Event.binary("id", "", new byte[((Request.Feed) request).limit()]))),
-                1, false)), available);
+                new StoredEvent("t", "s", 1, 1, 0,
+                        Event.binary("id", "", new byte[(int) ((Request.Feed) request).after()]))),
+                1, false)), available, 2 * MIB);
     }
 
     private static boolean fetch(FeedLease lease, int bytes) {
-        return lease.send(new Request.Feed("key", "t", null, 0, 0, bytes, 0)).join() instanceof Reply.FeedPage;
+        return lease.send(new Request.Feed("key", "t", null, 0, bytes, 1, 0)).join() instanceof Reply.FeedPage;
     }
 }
