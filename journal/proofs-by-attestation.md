@@ -35,3 +35,8 @@ retirement could stop that, and then the root would not be "pinned once".
 **Exports carry no leader's seals.** Seals would name the altered entry even when an attacker has recomputed the chain
 after it, at about 400 bytes and one signature check for each run. Without them such a file is still refused, at the
 checkpoint.
+
+**Speed**, for 300,000 events of 2 KB in one shard (654 MB), whole commands, while other work kept the 32-core machine at
+a load average near 50: `export` took 4.6 and 5.2 s (about 135 MB/s, with its own verification and a final sync),
+`verify` 2.3 and 2.5 s (about 270 MB/s), and `verify --data` 4.6 s. The goal was 200 MB/s for each; all three hash on one
+thread.
