@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Standing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,13 @@ final class Follower implements Role {
     private long proofAskedAt;
     private long commitSeen = -1;
     private long commitSeenAt;
+    private long remindedAt;
 
     Follower(Replica replica, @Nullable Campaign campaign) {
         this.replica = replica;
         host = replica.host;
         chain = replica.chain;
+        remindedAt = host.now();
         watch = new Watch(replica, campaign);
     }
 
@@ -193,6 +196,11 @@ final class Follower implements Role {
             commitSeenAt = host.now();
             replica.broadcast(new Message.Probe(replica.shard, 0));
             askProof();
+        }
+        if (replica.voice().standing() != Standing.SURE && host.now() - remindedAt > host.timing().patience()) {
+            // A late ack from this node's last boot can leave the leader thinking that all is well here.
+            remindedAt = host.now();
+            replica.ackSoon();
         }
         return watch.tick();
     }
