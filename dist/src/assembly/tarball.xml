@@ -16,6 +16,10 @@
       <outputDirectory>prometheus</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../verifier</directory>
+      <outputDirectory>verifier</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../docs</directory>
       <outputDirectory>docs</outputDirectory>
     </fileSet>

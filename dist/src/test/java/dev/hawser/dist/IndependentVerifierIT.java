@@ -1,0 +1,104 @@
+package dev.hawser.dist;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.api.Event;
+import dev.hawser.cli.Json;
+import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.client.HawserClient;
+import dev.hawser.proof.Grounds;
+import dev.hawser.proof.ReceiptJson;
+import dev.hawser.protocol.Shards;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds docs/formats.md to the product: the JavaScript verifier, written from that page, judges real receipts. */
+class IndependentVerifierIT {
+    private static final String STREAM = "konto-ü";
+
+    @TempDir
+    static Path dir;
+    private static String clusterId;
+
+    @BeforeAll
+    static void takeReceipts() throws Exception {
+        Installed hawser = Installed.in(dir);
+        try (LocalCluster cluster = hawser.clusterUp(7, 4); HawserClient client = cluster.connect()) {
+            clusterId = cluster.genesis().cluster().toString();
+            hawser.run("tenant", "create", "acme", "--shards", "3").ok();
+            client.append("acme", STREAM, List.of(Event.json("a", "Invoiced", "{\"cents\": 120}"),
+                    Event.binary("b", "Scanned", new byte[]{0, -1, -2}), Event.json("c", "", "\"😀\"")));
+            hawser.run("receipt", "acme", STREAM, "1", "--out", "first.json").ok();
+            hawser.run("keys", "rotate", "--all").ok();
+            hawser.run("receipt", "acme", STREAM, "3", "--out", "rotated.json").ok();
+            hawser.run("keys", "rotate", "--authority").ok();
+            hawser.run("shards", "move", "--count", "4").ok();
+            hawser.run("node", "remove", "" + cluster.genesis().voters(Shards.DIRECTORY).getFirst()).ok();
+            hawser.run("receipt", "acme", STREAM, "2", "--out", "moved.json").ok();
+        }
+    }
+
+    /** {@code files} is a shell word, and may be a pattern. */
+    private static Installed.Result verify(String root, String files) throws Exception {
+        return new Installed(dir, Map.of("VERIFIER", Installed.HOME.resolve("verifier/verify.mjs").toString()))
+                .shell("node \"$VERIFIER\" " + root + " " + files, new byte[0]);
+    }
+
+    private static void assertAllRefused(int count, Installed.Result result) {
+        assertEquals(1, result.exitCode(), result.err());
+        assertEquals(List.of(), result.out().lines().filter(line -> !line.contains(": refused: ")).toList());
+        assertEquals(count, result.out().lines().count());
+    }
+
+    @Test
+    void receiptsVerifyBeforeAndAfterKeysAndMembersChange() throws Exception {
+        for (String root : List.of(clusterId, "cluster/ca.pem", "cluster/node-1/genesis")) {
+            assertEquals(3, verify(root, "first.json rotated.json moved.json").ok().out().lines().count());
+        }
+        Grounds grounds = ReceiptJson.decode(Files.readAllBytes(dir.resolve("moved.json"))).proof().grounds();
+        assertFalse(grounds.successions().isEmpty());
+        assertFalse(grounds.handovers().isEmpty());
+        assertAllRefused(1, verify("0".repeat(64), "first.json"));
+    }
+
+    @Test
+    void aChangeToAnyFieldIsRefused() throws Exception {
+        String receipt = Files.readString(dir.resolve("first.json"));
+        String[][] edits = {{"receipt-1", "receipt-2"}, {"\"acme\"", "\"acmf\""}, {STREAM, "konto-u"},
+                {"\"version\":1", "\"version\":2"}, {"\"version\":1", "\"version\":1.0"},
+                {"\"time_ms\":", "\"time_ms\":1"}, {"\"id\":\"a\"", "\"id\":\"b\""}, {"Invoiced", "Refunded"},
+                {"\"json\":true", "\"json\":false"}, {": 120", ": 12"}, {"\"json\":true,", ""},
+                {"\"id\":", "\"note\":\"paid\",\"id\":"}, {"\"id\":", "\"id\":\"z\",\"id\":"},
+                {"\"id\":", "\"data_base64\":\"\",\"id\":"}};
+        for (int i = 0; i < edits.length; i++) {
+            String edited = receipt.replace(edits[i][0], edits[i][1]);
+            assertNotEquals(receipt, edited, edits[i][0]);
+            Files.writeString(dir.resolve("field-" + i), edited);
+        }
+        assertAllRefused(edits.length, verify(clusterId, "field-*"));
+    }
+
+    @Test
+    void aChangeAnywhereInTheProofIsRefused() throws Exception {
+        ObjectNode receipt = (ObjectNode) Json.MAPPER.readTree(dir.resolve("moved.json").toFile());
+        byte[] proof = Base64.getDecoder().decode(receipt.get("proof").asText());
+        int count = 0;
+        // Shorter than any id, hash or signature, so each of them is hit.
+        for (int at = 0; at < proof.length; at += 13, count++) {
+            byte[] altered = proof.clone();
+            altered[at] ^= (byte) (1 << at % 8);
+            Files.writeString(dir.resolve("byte-" + at),
+                    receipt.put("proof", Base64.getEncoder().encodeToString(altered)).toString());
+        }
+        assertAllRefused(count, verify("cluster/ca.pem", "byte-*"));
+    }
+}

@@ -1,0 +1,83 @@
+// The "Receipts" section of docs/formats.md.
+import { H, Reader, Refusal, bool, bytes, list, number, require, string, utf8 } from './encoding.mjs';
+import { Grounds } from './grounds.mjs';
+import { proof as readProof } from './structures.mjs';
+
+const FIELD_TYPES = new Map(Object.entries({
+  format: 'string', tenant: 'string', stream: 'string', version: 'bigint', time_ms: 'bigint', id: 'string',
+  type: 'string', json: 'boolean', data_text: 'string', data_base64: 'string', proof: 'string',
+}));
+const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[^\s:,"{}]+/g;
+
+/** Returns the event and where it was committed, or throws a Refusal. `root` is as for Grounds. */
+export function verifyReceipt(file, root) {
+  const receipt = readFields(utf8(file).replace(/^\uFEFF/, ''));
+  const proof = Reader.whole(base64(receipt.proof), readProof);
+  const grounds = new Grounds(proof.grounds, root);
+  grounds.requireCheckpoint(proof.checkpoint);
+
+  const { tenant, stream, version, id, type, json } = receipt;
+  const { attestation } = grounds;
+  const { shard, position: { term, index, hash } } = proof.checkpoint.claim;
+  require(tenant === attestation.tenant, 'the proof is for another tenant');
+  require(shard === shardOf(stream, attestation), "the checkpoint is not of the stream's shard");
+
+  const data = 'data_text' in receipt ? Buffer.from(receipt.data_text) : base64(receipt.data_base64);
+  const event = H('hw1.event', proof.salt, string(id), string(type), bool(json), bytes(data));
+  const firstVersion = version - BigInt(proof.before.length);
+  require(firstVersion >= 1n, 'the version is too low');
+  const bodyDigest = H('hw1.body', number(firstVersion), number(receipt.time_ms), attestation.tenantId,
+    string(tenant), string(stream), proof.salt, list([...proof.before, event, ...proof.after]));
+  const ownerTag = H('hw1.owner', attestation.tenantId, number(index));
+  require(hash.equals(grounds.entryHash({ shard, term, index, previous: proof.previous, ownerTag, bodyDigest })),
+    'the event is not the one that was committed');
+  return { tenant, stream, version, id, type, json, data, shard, index };
+}
+
+/** JSON.parse checks the syntax, but it hides a repeated field and rounds large integers, so values come from tokens. */
+function readFields(text) {
+  let parsed;
+  try {
+    parsed = JSON.parse(text);
+  } catch {
+    throw new Refusal('it is not JSON');
+  }
+  require(parsed?.format === 'hawser-receipt-1', 'it is not a receipt of format hawser-receipt-1');
+  require(Object.values(parsed).every((value) => typeof value !== 'object'), 'a field has the wrong type');
+  const tokens = text.match(JSON_TOKEN);
+  const fields = {};
+  for (let i = 0; i < tokens.length; i += 2) {
+    const name = JSON.parse(tokens[i]);
+    require(FIELD_TYPES.has(name) && !(name in fields), `the field ${tokens[i]} is unknown or repeated`);
+    const token = tokens[i + 1];
+    require(!token.startsWith('['), `the field ${name} has the wrong type`);
+    const value = /^\d+$/.test(token) ? BigInt(token) : JSON.parse(token);
+    require(typeof value === FIELD_TYPES.get(name), `the field ${name} has the wrong type`);
+    require(typeof value !== 'string' || value.isWellFormed(), `the field ${name} holds half a surrogate pair`);
+    fields[name] = value;
+  }
+  require('data_text' in fields !== 'data_base64' in fields, 'it needs one of data_text and data_base64');
+  require(Object.keys(fields).length === FIELD_TYPES.size - 1, 'a field is missing');
+  return fields;
+}
+
+function base64(text) {
+  const decoded = Buffer.from(text, 'base64');
+  require(decoded.toString('base64') === text, 'a field is not standard Base64');
+  return decoded;
+}
+
+function shardOf(stream, { first, width, shardCount }) {
+  require(width > 0n && shardCount > 0n, 'the tenant has no shards');
+  const spread = BigInt.asUintN(64, crc32c(Buffer.from(stream)) * 0x9e3779b97f4a7c15n) >> 32n;
+  return (first + (spread % width)) % shardCount;
+}
+
+function crc32c(data) {
+  let crc = ~0;
+  for (const byte of data) {
+    crc ^= byte;
+    for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
+  }
+  return BigInt(~crc >>> 0);
+}
