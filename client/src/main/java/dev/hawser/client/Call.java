@@ -93,9 +93,13 @@ final class Call {
         }
     }
 
-    /** Ends the attempt on a link, and returns whether it was the one being waited for. */
-    boolean attemptEnded(Link link, boolean outcomeUnknown) {
-        mayHaveRun |= outcomeUnknown;
+    /**
+     * Ends the attempt on a link, and returns whether it was the one being waited for.
+     *
+     * @param ranOrMayHave false only for a refusal; after anything else, no mere failure of the call is definite
+     */
+    boolean attemptEnded(Link link, boolean ranOrMayHave) {
+        mayHaveRun |= ranOrMayHave;
         if (link.equals(active)) {
             active = null;
             return true;

@@ -62,6 +62,8 @@ final class Retries {
         Search search = searchFor(call);
         if (search != null) {
             searches.remove(call.shard);
+            // The call is itself waiting if this answer is to an attempt that it had given up on.
+            search.waiting.remove(call);
             search.waiting.forEach(dispatch);
         }
     }

@@ -100,7 +100,7 @@ final class Router implements Link.Observer {
             refused(link, call, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, link + " sent the wrong kind of reply"));
             return;
         }
-        call.attemptEnded(link, false);
+        call.attemptEnded(link, true);
         if (reply instanceof Reply.Routes routes) {
             topology.learn(routes);
         } else if (reply instanceof Reply.Located located && call.request instanceof Request.Locate locate) {

@@ -54,6 +54,7 @@ final class MockCluster implements AutoCloseable {
         final EventLoopGroup loop = Sockets.loops("mock-" + id, 1);
         final AtomicInteger connections = new AtomicInteger();
         final CountDownLatch thaw = new CountDownLatch(1);
+        final List<Runnable> unanswered = new ArrayList<>();
         final Acceptor acceptor;
         final String address;
         volatile long keyFloor;
@@ -64,7 +65,9 @@ final class MockCluster implements AutoCloseable {
             ClientPort port = new ClientPort((request, replyTo) -> {
                 seen.add(new Seen(id, request));
                 Reply reply = script.answer(id, request);
-                if (!SILENCE.equals(reply)) {
+                if (SILENCE.equals(reply)) {
+                    unanswered.add(() -> replyTo.accept(answer(id, request)));
+                } else {
                     replyTo.accept(reply != null ? reply : answer(id, request));
                 }
             }, 1 << 30, refusal -> {});
@@ -89,6 +92,14 @@ final class MockCluster implements AutoCloseable {
                 return thaw.await(1, TimeUnit.MINUTES);
             });
             frozen.await();
+        }
+
+        /** Serves the requests that the script left unanswered, in order and in one frame. */
+        void answerLate() {
+            loop.execute(() -> {
+                unanswered.forEach(Runnable::run);
+                unanswered.clear();
+            });
         }
 
         void kill() {

@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,32 @@ class OutcomeTest extends ClientFixture {
         onAppend((node, request) -> node == 1 ? MockCluster.SILENCE : refusal(ErrorCode.OVERLOADED));
         hurried();
         assertThrows(OutcomeUnknownException.class, () -> client.append("t", "s", event("a")));
+    }
+
+    @Test
+    void aSuccessThatComesJustAfterTheDeadlineIsNotReportedAsARefusal() throws InterruptedException {
+        hurried();
+        Request.Append late = new Request.Append(MockCluster.KEY, "t", "s", Request.Append.ANY_VERSION, event("late"));
+        Request.Read read = new Request.Read(MockCluster.KEY, "t", "s", 0, 1, false, null);
+        cluster.script = (node, request) -> node == 1 && (request.equals(late) || request.equals(read))
+                ? MockCluster.SILENCE
+                : request instanceof Request.Append ? refusal(ErrorCode.UNAVAILABLE) : null;
+
+        // This answer comes first, and holds the client's thread until the append's deadline has passed.
+        client.atNode(1).send(read,
+                reply -> new CompletableFuture<>().completeOnTimeout(0, 2, TimeUnit.SECONDS).join());
+        CompletableFuture<Reply> outcome = client.withTimeout(Duration.ofSeconds(3)).send(late);
+        await(() -> !cluster.got(Request.Append.class).isEmpty());
+        // Another append looks for a leader. The first loses patience with node 1, and waits behind it.
+        client.send(new Request.Append(MockCluster.KEY, "t", "s", Request.Append.ANY_VERSION, event("scout")),
+                reply -> {});
+        Thread.sleep(1500);
+        cluster.node(1).answerLate();
+
+        await(() -> cluster.events("s").equals(late.events()));
+        if (outcome.join() instanceof Reply.Failure failure) {
+            assertEquals(ErrorCode.OUTCOME_UNKNOWN, failure.code(), failure.message());
+        }
     }
 
     @Test
