@@ -66,9 +66,9 @@ final class Appends {
 
     private void redirect(PendingAppend append) {
         Replica replica = shard.replica;
-        if (!shard.isDropped() && replica.isLed() && !replica.leads()) {
-            append.answer(new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + Diagnosis.name(shard.id),
-                    replica.leader(), loop.directory.version()));
+        Reply.Failure elsewhere = shard.redirection();
+        if (elsewhere != null) {
+            append.answer(elsewhere);
         } else if (shard.isDropped() || !replica.reachesMajority() || !(shard.isAnswering() || replica.leads())) {
             append.answer(shard.refusal());
         } else {

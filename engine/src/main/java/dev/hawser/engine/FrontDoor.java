@@ -164,6 +164,10 @@ final class FrontDoor {
         if (shard == null) {
             return shards.misrouted(id);
         }
+        Reply.Failure elsewhere = shard.redirection();
+        if (elsewhere != null) {
+            return elsewhere;
+        }
         long bytes = 0;
         for (Event event : append.events()) {
             bytes += 256 + event.data().length;

@@ -37,6 +37,8 @@ final class HostedShard implements Observer {
     private volatile long committed;
     private volatile boolean answering;
     private volatile boolean dropped;
+    /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
+    private volatile int ledBy;
     private boolean leading;
 
     HostedShard(int id, ShardSet set, SavedReplica saved, long nonce) {
@@ -56,6 +58,15 @@ final class HostedShard implements Observer {
 
     boolean isAnswering() {
         return answering;
+    }
+
+    /** Where an append should go instead, if that is known. From any thread. */
+    Reply.@Nullable Failure redirection() {
+        int leader = ledBy;
+        return leader == 0 || dropped
+                ? null
+                : new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + Diagnosis.name(id), leader,
+                        loop.directory.version());
     }
 
     boolean isDropped() {
@@ -103,6 +114,7 @@ final class HostedShard implements Observer {
     public void changed() {
         if (!dropped) {
             answering = replica.answers();
+            ledBy = replica.isLed() && !replica.leads() ? replica.leader() : 0;
             if (leading != replica.leads()) {
                 leading = replica.leads();
                 set.leadershipChanged(id, leading);
