@@ -114,7 +114,7 @@ final class HostedShard implements Observer {
     public void changed() {
         if (!dropped) {
             answering = replica.answers();
-            ledBy = replica.isLed() && !replica.leads() ? replica.leader() : 0;
+            ledBy = otherLeader();
             if (leading != replica.leads()) {
                 leading = replica.leads();
                 set.leadershipChanged(id, leading);
@@ -127,11 +127,15 @@ final class HostedShard implements Observer {
         }
     }
 
+    private int otherLeader() {
+        return replica.isLed() && !replica.leads() ? replica.leader() : 0;
+    }
+
     boolean tick() {
         if (!commitWaits.isEmpty()) {
             commitWaits.removeIf(each -> each.pause.isOver());
         }
-        if (answering != replica.answers()) {
+        if (answering != replica.answers() || ledBy != otherLeader()) {
             changed();
         }
         return replica.tick();
@@ -199,15 +203,13 @@ final class HostedShard implements Observer {
 
     /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
     Reply.Failure refusal() {
-        int leader = replica.leader();
         if (dropped || (replica.voice().standing() == Standing.SURE && !answering)) {
             return set.misrouted(id);
         }
-        boolean elsewhere = replica.isLed() && leader != loop.self();
         String trouble = Diagnosis.of(replica, set.liveness);
         return new Reply.Failure(ErrorCode.UNAVAILABLE,
                 trouble.isEmpty() ? Diagnosis.name(id) + " did not hear from a majority in time" : trouble,
-                elsewhere ? leader : 0, 0);
+                otherLeader(), 0);
     }
 
     void checkpoint(long index, CompletableFuture<Checkpoint> result) {

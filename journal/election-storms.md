@@ -1,0 +1,47 @@
+# Elections under overload
+
+The simulator passed thousands of seeds before either of these appeared. Its clock does not charge for CPU time, and both
+faults are queues. Real processes with 4,096 shards found them within minutes.
+
+## A backlog looked like a dead node
+
+**How we knew.** Five nodes on a quiet 32-core machine, offered 100,000 appends a second, served about 20,000 and held
+12,648, 16,702 and 14,687 elections in three 10-second runs. Pulses had their own thread and connection, so we had
+assumed that this could not happen.
+
+**Causes.** The pulses arrived, but they said "unhealthy", for two reasons:
+
+- One turn of the loop took up to 4,096 tasks, and a task could be a whole frame. A backlog kept the loop from ticking for
+  longer than the failure timeout, which is the test for a stuck loop.
+- A disk counted as stuck when its oldest sync was older than the timeout. A disk that is only overloaded meets that test.
+
+Retries then added load: after 300 ms without progress, each of 4,096 shards sent probes and asked for checkpoints.
+
+**Fix.** A turn ends after 4 ms. A disk is stuck only if it has finished *nothing* for the timeout. A pulse also says
+whether its sender is congested, and while any peer is, retries wait ten times longer. Appends in flight are bounded at a
+third of what they were. The three changes went in together, so we cannot say which mattered most.
+
+**After.** The same offered load, three runs: no election. The disk had slowed to about 450 MB/s by then, and 26,000 to
+32,000 appends a second were served, with the rest refused.
+
+## Mass elections timed each other out
+
+**How we knew.** With CPU short (load average over 100 on 32 cores), a new cluster of 4,096 shards had no leader after
+92 s. In a profile, 67% of a node's CPU was Ed25519 verification of candidates' proofs.
+
+**Cause.** All shards campaigned at once. The answers queued behind each other's signatures for longer than a campaign
+lasted, and each retry refilled the queue. The backoff lived in an object that is made anew for each term, so it never
+grew. And since no entries were being written, the loop did not gather, so each signature covered few votes and the cache
+of verified roots missed.
+
+| Tried | 15 nodes on crowded cores |
+|---|---|
+| As it was | never formed (4,096 shards, 8 cores: 51 led after 97 s) |
+| Backoff by the number of leaderless terms, alone | 118 s (2,048 shards, 4 cores) |
+| That, with a window of 256 campaigns a node, pre-votes kept across retries, and gathering by statements too | 39 s (4,096 shards, 8 cores) |
+
+One run each, on a machine with other work, so only "never" against "forms" is established. We kept the last. A win frees
+a place in the window, so the pace follows the machines and needs no estimate of their speed.
+
+**Considered, not built.** Timers scaled by a measured round trip on the data lane. One slow or lying peer would then
+set every node's timers, and the window made it unnecessary.
