@@ -5,6 +5,7 @@ import dev.hawser.directory.IssuedKey;
 import dev.hawser.directory.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class Lookout {
     private final DirectoryDesk desk;
     /** When to report each peer that is away now. */
     private final Map<Integer, Long> reportAt = new TreeMap<>();
+    /** Finding them walks every shard of the cluster, so it is done once for each version of the directory. */
+    private Set<Integer> peers = Set.of();
+    private long peersAt = -1;
     private long rankSeen;
     /** The newest key ordered for this node, and a directory version that includes the order. */
     private @Nullable IssuedKey offered;
@@ -84,7 +88,10 @@ final class Lookout {
     }
 
     List<Integer> unreachable() {
-        return loop.directory.topology().shardPeers(loop.self()).stream().filter(node -> !liveness.reachable(node))
-                .sorted().toList();
+        if (peersAt != loop.directory.version()) {
+            peersAt = loop.directory.version();
+            peers = loop.directory.topology().shardPeers(loop.self());
+        }
+        return peers.stream().filter(node -> !liveness.reachable(node)).sorted().toList();
     }
 }

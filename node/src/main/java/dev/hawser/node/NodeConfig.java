@@ -23,14 +23,15 @@ import java.util.regex.Pattern;
  * @param failureTimeout how long a peer may be silent before its shards elect other leaders
  * @param repairGrace how long a peer may be away before its replicas are rebuilt elsewhere
  * @param networkThreads 0 to choose by the number of cores
+ * @param cores this node's share of the machine, which paces its flushes
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
         Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
-        int networkThreads) {
+        int networkThreads, double cores) {
     public static final String FILE_NAME = "node.conf";
 
     private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
-            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads");
+            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores");
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
     private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
@@ -40,7 +41,7 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
         return load(path, 1);
     }
 
-    /** {@code nodesInProcess} divides the default memory budget among the nodes that share this JVM's heap. */
+    /** {@code nodesInProcess} divides the default memory and cores among the nodes that share this JVM. */
     public static NodeConfig load(Path path, int nodesInProcess) throws IOException {
         Path file = path.toAbsolutePath().normalize();
         SettingsFile settings = new SettingsFile(file, "node configuration", NAMES);
@@ -59,7 +60,9 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.optional("memory", NodeConfig::memory, memory),
                 settings.optional("failure-timeout", value -> duration(value, 50), Duration.ofMillis(600)),
                 settings.optional("repair-grace", value -> duration(value, 1000), Duration.ofMinutes(10)),
-                settings.optional("network-threads", value -> number(value, 0, 64), 0));
+                settings.optional("network-threads", value -> number(value, 0, 64), 0),
+                settings.optional("cores", NodeConfig::cores,
+                        (double) Runtime.getRuntime().availableProcessors() / nodesInProcess));
     }
 
     public Bundle bundle() {
@@ -75,6 +78,11 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
         int number = value.matches("[0-9]{1,9}") ? Integer.parseInt(value) : -1;
         return require(number >= least && number <= most, number,
                 "\"" + value + "\" is not a whole number from " + least + " to " + most);
+    }
+
+    private static double cores(String value) {
+        double cores = value.matches("[0-9]{1,4}(\\.[0-9]{1,6})?") ? Double.parseDouble(value) : 0;
+        return require(cores > 0, cores, "\"" + value + "\" is not a number above 0, such as 4 or 0.25");
     }
 
     private static long memory(String value) {

@@ -18,7 +18,6 @@ public final class NodeThreads implements AutoCloseable {
     private final EventLoopGroup network;
     private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
     private final EventLoopGroup engines;
-    private final double coresPerNode;
     private final ExecutorService logWriters;
     private final ExecutorService housekeeping;
     private final ExecutorService reads;
@@ -28,7 +27,6 @@ public final class NodeThreads implements AutoCloseable {
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
     private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
-        coresPerNode = (double) cores / nodes;
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
@@ -68,10 +66,6 @@ public final class NodeThreads implements AutoCloseable {
     /** For work that waits for the disk. Bulk work has threads of its own, so that it delays nothing else. */
     public Executor offload(boolean isBulk) {
         return isBulk ? bulk : groupedReads;
-    }
-
-    double coresPerNode() {
-        return coresPerNode;
     }
 
     Executor logWriters() {

@@ -67,6 +67,7 @@ class BundleTest {
             memory = 1MiB        | bad memory: it must be at least 4MiB
             failure-timeout = 1  | bad failure-timeout: "1" is not a time
             network-threads = -1 | bad network-threads: "-1" is not a whole number
+            cores = 0            | bad cores: "0" is not a number above 0
             node = 2             | node is already set on line 2
             just words           | expected "name = value"
             """)

@@ -76,6 +76,7 @@ public final class ClusterUpCommand extends HawserCommand {
         int shardCount = requireRange("--shards", Objects.requireNonNullElse(shards, DEFAULT_SHARDS), 1,
                 Genesis.MAX_SHARDS);
         founding.check();
+        NodeJvm.onThisMachine(count, packing()).settings().forEach(founding.settings::putIfAbsent);
         ClusterSpec spec = new ClusterSpec(count, shardCount, choosePorts(count),
                 requireRange("--zones", zones, 1, 10_000), founding.replicas, founding.setsPerNode, packing(),
                 founding.settings, UnaryOperator.identity());

@@ -2,11 +2,14 @@ package dev.hawser.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.cli.Main;
+import dev.hawser.engine.Settings;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,10 +20,21 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     private static final long SMALL_HEAP_MIB = 48;
     private static final long LEAST_HEAP_MIB_PER_NODE = 12;
     private static final long MOST_HEAP_MIB_PER_NODE = 4096;
+    /** How many nodes one core can carry through an election or a rotation within the default failure timeout. */
+    private static final int NODES_PER_CORE = 16;
 
     static NodeJvm onThisMachine(int nodes, int nodesPerProcess) {
         return new NodeJvm(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
                 Runtime.getRuntime().availableProcessors(), nodes, Math.min(nodes, nodesPerProcess));
+    }
+
+    /** Configuration lines for nodes that have a small part of a core each, and so answer late when all are busy. */
+    Map<String, String> settings() {
+        if (nodes <= Math.max(NODES_PER_CORE, 2 * cores)) {
+            return Map.of();
+        }
+        return Map.of("cores", String.format(Locale.ROOT, "%.4f", (double) cores / nodes), "failure-timeout",
+                Settings.DEFAULT_FAILURE_MILLIS * Math.ceilDiv(nodes, NODES_PER_CORE * cores) + "ms");
     }
 
     int processes() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class NodeJvmTest {
@@ -15,6 +16,15 @@ class NodeJvmTest {
         assertEquals(48, new NodeJvm(128 * GIB, 32, 300, 1).heapMib());
         assertEquals(1, new NodeJvm(128 * GIB, 32, 600, 1).coresPerProcess());
         assertEquals(2400, new NodeJvm(4 * GIB, 1, 200, 200).heapMib());
+    }
+
+    @Test
+    void onlyCrowdedNodesAreToldTheirShareAndGivenLonger() {
+        assertEquals(Map.of(), new NodeJvm(4 * GIB, 1, 5, 1).settings());
+        assertEquals(Map.of("cores", "0.1067", "failure-timeout", "600ms"),
+                new NodeJvm(128 * GIB, 32, 300, 1).settings());
+        assertEquals(Map.of("cores", "0.0050", "failure-timeout", "7800ms"),
+                new NodeJvm(4 * GIB, 1, 200, 200).settings());
     }
 
     @Test
