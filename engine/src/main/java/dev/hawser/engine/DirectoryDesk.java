@@ -34,12 +34,14 @@ final class DirectoryDesk {
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private boolean publishing;
+    private long reportsDueAt;
 
     DirectoryDesk(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
         this.loop = loop;
         this.flusher = flusher;
         this.shards = shards;
         this.sync = sync;
+        reportsDueAt = loop.now();
     }
 
     void report(byte[] record) {
@@ -72,6 +74,7 @@ final class DirectoryDesk {
     private void appendReports() {
         append(List.copyOf(reports), _ -> {});
         reports.clear();
+        reportsDueAt = loop.now() + loop.settings.failureNanos() / 2;
     }
 
     /** Replies once the records are committed and applied here, with their directory index as the version. */
@@ -149,8 +152,9 @@ final class DirectoryDesk {
         });
     }
 
+    /** Every node pays for every delta, so reports that come in a crowd share one. */
     void tick() {
-        if (!reports.isEmpty()) {
+        if (!reports.isEmpty() && loop.now() - reportsDueAt >= 0) {
             appendReports();
         }
         publish();
