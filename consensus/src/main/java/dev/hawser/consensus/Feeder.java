@@ -133,6 +133,7 @@ final class Feeder {
             boot = host.peers().boot(node);
             voice = null;
             matched = 0;
+            rewoundTo = -1;
             sent = chain.lastIndex();
             probe();
         }

@@ -188,14 +188,20 @@ final class Follower implements Role {
     @Override
     public boolean tick() {
         long commit = chain.committedIndex();
-        if (commit != commitSeen || commit == chain.lastIndex()) {
+        boolean atRest = commit == chain.lastIndex();
+        if (commit != commitSeen || (atRest && replica.voice().standing() == Standing.SURE)) {
             commitSeen = commit;
             commitSeenAt = host.now();
         } else if (host.now() - commitSeenAt > host.resendAfter() && isLed()) {
-            // Acks were lost, or only the leader can be reached.
             commitSeenAt = host.now();
-            replica.broadcast(new Message.Probe(replica.shard, 0));
-            askProof();
+            if (atRest) {
+                // A late ack from this node's last boot may have told the leader that there is nothing to do.
+                host.send(replica.leader(), replica.ack(-1, false, 0));
+            } else {
+                // Acks were lost, or only the leader can be reached.
+                replica.broadcast(new Message.Probe(replica.shard, 0));
+                askProof();
+            }
         }
         if (replica.voice().standing() != Standing.SURE && host.now() - remindedAt > host.timing().patience()) {
             // A late ack from this node's last boot can leave the leader thinking that all is well here.
