@@ -165,6 +165,21 @@ class HostilePeerTest {
     }
 
     @Test
+    void anAckFromAnIncarnationWithoutTheSeatDoesNotCount() {
+        Stage.play(s -> {
+            s.dam(Message.Append.class, s.d, s.e);
+            Stage.Dam acks = s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack);
+            Call x = s.send(s.a, s.newAppend());
+            s.run(50 * MILLI);
+            Voice twin = new Voice(s.replica(s.c).voice().nonce() + 1, Standing.SURE);
+            s.deliver(s.c, s.a, new Message.Ack(0, s.last(s.a).term(), s.last(s.a), twin, -1, false, 0));
+            s.never(100 * MILLI, "the twin's ack counts", () -> x.reply() != null);
+            acks.release();
+            assertInstanceOf(Reply.Appended.class, s.await(x));
+        });
+    }
+
+    @Test
     void aWrongLastPosition() {
         Stage.play(s -> {
             Position end = s.last(s.e);

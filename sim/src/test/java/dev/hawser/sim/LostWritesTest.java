@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.sim.world.Call;
@@ -89,6 +90,29 @@ class LostWritesTest {
             entries.remove();
             assertInstanceOf(Reply.Appended.class, s.await(x));
             s.until("B is repaired", () -> s.last(s.b).equals(s.last(leader)));
+        });
+    }
+
+    /** Figure 8 of the Raft paper: a leader of a term in between could still replace such an entry. */
+    @Test
+    void anEarlierTermsEntryDoesNotCommitByCountingItsCopies() {
+        Stage.play(s -> {
+            Position before = s.last(s.a);
+            Stage.Dam firstTime = s.dam(Message.Append.class, s.c, s.d, s.e);
+            // Too much for one catch-up message, so the first carries nothing of the new term.
+            for (int i = 0; i < 3; i++) {
+                s.send(s.a, s.newAppend(Request.Append.ANY_VERSION, 200_000));
+                s.run(200 * MILLI);
+            }
+            s.dam((_, _, message) -> message instanceof Message.Append append && append.shard() == 0
+                    && append.runs().getLast().last().term() > before.term());
+            s.a.kill();
+            s.until("there is a new leader", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+            s.assume(s.anyLeads(s.b));
+            firstTime.remove();
+
+            s.never(2 * SECOND, "copies are counted", () -> s.world.history.log(0).size() > before.index());
+            List.of(s.c, s.d, s.e).forEach(node -> assertTrue(s.last(node).index() > before.index()));
         });
     }
 

@@ -42,6 +42,7 @@ public final class Clients {
     private final Operator operator;
     private final List<Account> accounts = new ArrayList<>();
     private final List<Account> revoked = new ArrayList<>();
+    private final int largestEvent;
     private int tenants;
     private int events;
     private boolean stopped;
@@ -50,6 +51,8 @@ public final class Clients {
         this.world = world;
         this.operator = operator;
         dice = world.dice;
+        // Large events are slow to simulate, and the only way to make a catch-up take several messages.
+        largestEvent = dice.oneIn(40) ? 250_000 : 2000;
     }
 
     public void addTenant() {
@@ -114,7 +117,7 @@ public final class Clients {
     }
 
     private Event event(String id) {
-        byte[] data = new byte[(int) dice.spread(8, 2000)];
+        byte[] data = new byte[(int) dice.spread(8, largestEvent)];
         dice.nextBytes(data);
         return Event.binary(id, "noted", data);
     }
