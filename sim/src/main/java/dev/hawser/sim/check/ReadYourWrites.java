@@ -1,6 +1,7 @@
 package dev.hawser.sim.check;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -48,12 +49,18 @@ final class ReadYourWrites extends Check {
         List<StoredEvent> expected = (read.backward() ? seen.reversed() : seen).stream()
                 .filter(event -> read.from() == 0
                         || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))
-                .limit(read.limit()).toList();
+                .limit(isFull(page) ? Math.min(read.limit(), page.events().size()) : read.limit()).toList();
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
 
         History.Fact next = entryOf(page.token(), read.tenant());
         require(seen.isEmpty() || (next != null && next.entry.index() >= seen.getLast().index()),
                 () -> call + " gives a token for less than it saw");
+    }
+
+    /** A page may end early by size, to which each event adds a little besides its data. */
+    private static boolean isFull(Reply.Page page) {
+        return page.events().stream().mapToLong(stored -> 256 + stored.event().data().length)
+                .sum() >= Limits.PAGE_BYTES;
     }
 
     private void checkFeed(Call call, Request.Feed feed, Reply.FeedPage page) {
