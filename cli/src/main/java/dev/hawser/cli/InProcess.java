@@ -16,8 +16,9 @@ public record InProcess(Path profile) {
         String[] line = Stream.concat(Stream.of(args), Stream.of("--profile", profile.toString()))
                 .toArray(String[]::new);
         if (Main.run(new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)), out, err, line) != 0) {
-            throw CliException
-                    .failed("'hawser " + args[0] + "' failed: " + err.toString(StandardCharsets.UTF_8).strip());
+            // A command that ran to its end and found something unfinished says so on standard output.
+            throw CliException.failed("'hawser " + args[0] + "' failed: "
+                    + (err.size() > 0 ? err : out).toString(StandardCharsets.UTF_8).strip());
         }
         return out.toString(StandardCharsets.UTF_8);
     }

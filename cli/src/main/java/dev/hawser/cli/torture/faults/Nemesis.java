@@ -121,6 +121,8 @@ public final class Nemesis {
         if (wrong != null) {
             recorder.stuck("after " + detail + ": " + wrong);
             rig.network.heal();
+            // The audit should add to this finding only what a cluster that has had time to settle still gets wrong.
+            Health.await(stage.admin(), RECOVERY_LIMIT);
             return false;
         }
         Thread.sleep(CALM);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ public enum Scenario {
     MOVES(15, 4096, 2000);
 
     private static final int HELD_RECORDS = 50_000;
+    private static final int ZONES = 5;
     private static final int MOVED_SHARDS = 300;
     private static final Duration LATE = Duration.ofSeconds(2);
     private static final Duration LONGEST_DELAY = Duration.ofSeconds(8);
@@ -56,7 +58,7 @@ public enum Scenario {
             case FRAMES_IN_FLIGHT -> List.of(
                     List.of(new Nemesis.Named("rotate-in-flight",
                             step -> withFramesHeld(step, held -> held.operate("keys", "rotate", "--all")))),
-                    List.of(new Nemesis.Named("remove-in-flight", step -> withFramesHeld(step, Changes::remove))));
+                    List.of(new Nemesis.Named("remove-in-flight", Scenario::removeWithFramesHeld)));
             case MOVES -> List.of(List.of(new Nemesis.Named("move-rotate-late", Scenario::moveWhileLate)));
         };
     }
@@ -68,21 +70,28 @@ public enum Scenario {
     }
 
     /**
-     * Slows every link until enough is held. Connections that open afterwards are not slowed, so what was sent under
-     * the old keys is overtaken by the change that retires them.
+     * Slows half of the links until enough is held. Seen as a ring, each zone keeps fast links to its two neighbours,
+     * so every leader keeps a majority and goes on sending. Connections that open afterwards are not slowed, so what
+     * was sent under the old keys is overtaken by the change that retires them.
      */
     private static void withFramesHeld(Step step, FaultKind.Action change) throws IOException, InterruptedException {
         Network network = step.rig.network;
-        Duration delay = slowDown(step, (_, _) -> true, LONGEST_DELAY,
-                () -> network.heldRecords() >= HELD_RECORDS * 1.1);
+        Duration delay = slowDown(step, (from, to) -> Set.of(2, 3).contains(Math.floorMod(from - to, ZONES)),
+                LONGEST_DELAY, () -> network.heldRecords() >= HELD_RECORDS * 1.1);
         network.spareNewConnections();
         long held = network.heldRecords();
-        step.note("%,d TLS records held by a delay of %d ms;".formatted(held, delay.toMillis()));
+        step.note("(%,d TLS records held by a delay of %d ms)".formatted(held, delay.toMillis()));
         if (held < HELD_RECORDS) {
             throw CliException.failed("the proxies hold only " + held + " TLS records; raise --rate");
         }
         change.on(step);
         network.heal();
+    }
+
+    /** The held frames are let go once every node knows of the removal, and before the replicas are rebuilt. */
+    private static void removeWithFramesHeld(Step step) throws IOException, InterruptedException {
+        withFramesHeld(step, held -> held.operate("node", "remove", String.valueOf(held.busiestLeader()), "--no-wait"));
+        Changes.remove(step);
     }
 
     private static void moveWhileLate(Step step) throws IOException, InterruptedException {

@@ -45,9 +45,9 @@ final class Pipe {
         this.sink = sink;
     }
 
-    /** Runs until the stream ends or breaks, and then closes both sockets. {@code delay} is asked again and again. */
+    /** Runs until the stream ends or breaks, and then closes both sockets. It asks for the delay again and again. */
     void run(ToLongFunction<Pipe> delayNanos) {
-        Thread reader = Thread.startVirtualThread(this::fill);
+        Thread reader = Thread.startVirtualThread(() -> fill(delayNanos));
         try (sink) {
             OutputStream out = sink.getOutputStream();
             Chunk chunk;
@@ -66,7 +66,7 @@ final class Pipe {
         }
     }
 
-    private void fill() {
+    private void fill(ToLongFunction<Pipe> delayNanos) {
         byte[] buffer = new byte[CHUNK_BYTES];
         try {
             InputStream in = source.getInputStream();
@@ -75,6 +75,10 @@ final class Pipe {
                 int records = recordsEndingIn(buffer, count);
                 heldRecords.addAndGet(records);
                 chunks.add(new Chunk(Arrays.copyOf(buffer, count), records, System.nanoTime()));
+                // A link that is not meant to hold anything must pass a slow receiver's pressure back to the sender.
+                while (MOST_HELD_BYTES - room.availablePermits() > CHUNK_BYTES && delayNanos.applyAsLong(this) == 0) {
+                    Thread.sleep(1);
+                }
             }
         } catch (IOException | InterruptedException senderGone) {
             // The same as its end.
