@@ -56,6 +56,8 @@ public final class Engine {
     private long tickAt;
     private long secondAt;
     private long gatherUntil;
+    private boolean awaitingSync;
+    private long speakBy;
     /** The longest that a frame has waited for the loop since the last tick. */
     private long frameWaitNanos;
 
@@ -96,11 +98,12 @@ public final class Engine {
         if (loop.store.health() == Store.Health.FAILED) {
             return SECOND_NANOS;
         }
-        if (gatherUntil - loop.now() > 0) {
+        boolean gathering = gatherUntil - loop.now() > 0;
+        if (gathering && !loop.settings.frugal()) {
             return gatherUntil - loop.now();
         }
         try {
-            return turn();
+            return gathering ? betweenFlushes() : turn();
         } catch (DamagedException index) {
             // The store has failed, so nothing more happens here until a restart rebuilds its index.
             loop.alarm(loop.store.trouble());
@@ -108,20 +111,44 @@ public final class Engine {
         }
     }
 
-    private long turn() {
+    private void takeArrivals() {
         flusher.completeSyncs();
         loop.runDeferred();
         loop.runPosted();
+    }
+
+    /** Commits and answers as acks arrive, and speaks once the turn's sync has ended or is clearly slow. */
+    private long betweenFlushes() {
+        takeArrivals();
+        if (awaitingSync && (!flusher.syncing() || loop.now() - speakBy >= 0)) {
+            awaitingSync = false;
+            flusher.speak();
+            loop.runDeferred();
+        }
+        return Math.max(0, (awaitingSync ? speakBy : gatherUntil) - loop.platform.nanos());
+    }
+
+    private long turn() {
+        takeArrivals();
         if (liveness.takeNews() || loop.now() - tickAt >= 0) {
             tick();
         }
         boolean waitingForRoom = catchUp.pump(liveness);
         loop.runDeferred();
-        flusher.flush();
-        loop.runDeferred();
         long gather = pacer.gatherNanos();
+        // A node that has not spoken since its last turn is late already.
+        awaitingSync = loop.settings.frugal() && gather > 0 && !awaitingSync;
+        if (!awaitingSync) {
+            flusher.speak();
+        }
+        flusher.startSync();
+        loop.runDeferred();
         gatherUntil = loop.now() + gather;
         boolean more = loop.rest(gather > 0) || flusher.hasWork();
+        if (awaitingSync) {
+            speakBy = loop.now() + gather * 3 / 4;
+            return betweenFlushes();
+        }
         long next = gather > 0 || more ? gatherUntil : waitingForRoom ? loop.now() + WAIT_FOR_ROOM_NANOS : tickAt;
         return Math.max(0, next - loop.platform.nanos());
     }
@@ -167,6 +194,9 @@ public final class Engine {
                 waitingFrameBytes.addAndGet(-bytes);
                 passed.forEach(this::dispatch);
             });
+            if (loop.settings.frugal()) {
+                loop.platform.wake();
+            }
         }
     }
 

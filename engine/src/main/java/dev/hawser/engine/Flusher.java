@@ -118,7 +118,7 @@ final class Flusher {
     }
 
     /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
-    void flush() {
+    void speak() {
         for (Runnable task = flushing.poll(); task != null; task = flushing.poll()) {
             task.run();
         }
@@ -127,12 +127,19 @@ final class Flusher {
             unsent = false;
             outgoing.forEach(this::transmit);
         }
+    }
+
+    void startSync() {
         long ticket = loop.store.flush();
         if (!afterSync.isEmpty()) {
             loop.counters.add(Counters.Kind.FLUSHES, 1);
             syncs.add(new Sync(ticket, loop.now(), afterSync));
             afterSync = new ArrayList<>(afterSync.size());
         }
+    }
+
+    boolean syncing() {
+        return !syncs.isEmpty();
     }
 
     private void sealAll() {

@@ -10,9 +10,11 @@ import java.util.concurrent.TimeUnit;
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
  * @param maxGatherMicros the longest pause between flushes
  * @param busyRate the entries a second at which that pause is reached
+ * @param frugal whether a flush syncs first and then seals and sends, so that one frame carries both entries and acks.
+ *        Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
  */
 public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long maxGatherMicros,
-        long busyRate) {
+        long busyRate, boolean frugal) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
 
@@ -20,12 +22,12 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
         long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
         if (cores >= 2) {
-            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, 20_000);
+            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, 20_000, false);
         }
         // A flush costs about the same anywhere, so a node with part of a core can afford that many fewer.
-        long gatherMicros = Math.min((long) (2500 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
+        long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis, queueBytes, gatherMicros,
-                (long) (1500 * cores) + 1);
+                (long) (1500 * cores) + 1, true);
     }
 
     public long pulseMillis() {

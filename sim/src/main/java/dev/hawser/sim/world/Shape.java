@@ -34,6 +34,6 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
 
     Settings settings(int node) {
         return new Settings(node, Settings.DEFAULT_FAILURE_MILLIS, repairGraceMillis, 3 << 20, 2500,
-                busy ? 10 : 100_000);
+                busy ? 10 : 100_000, node % 2 == 0);
     }
 }
