@@ -42,6 +42,18 @@ final class Checkpoints {
         ask(gathering);
     }
 
+    /** Collects the signed acks that members send unasked, and relays a majority's to them all. */
+    void relay(Position position) {
+        Claim claim = new Claim(replica.shard, position, replica.chain.committedRoster().generation());
+        askedAt = replica.host.now();
+        gatherings.add(new Gathering(claim, replica.host.now(), new TreeMap<>(), checkpoint -> {
+            if (checkpoint != null) {
+                replica.broadcast(new Message.Proven(replica.shard, checkpoint));
+            }
+        }));
+        onAsk(replica.host.self(), claim);
+    }
+
     private void ask(Gathering gathering) {
         askedAt = replica.host.now();
         for (int node : voters(gathering.claim)) {

@@ -113,6 +113,7 @@ final class Leader implements Role {
             if (run.first().body() instanceof Control) {
                 matchFeedersToRoster();
             }
+            replica.checkpoints().relay(run.last().position());
             Message.Append append = new Message.Append(replica.shard, replica.term(), List.of(run));
             for (Feeder feeder : feeders) {
                 feeder.offer(append);

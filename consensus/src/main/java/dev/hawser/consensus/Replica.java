@@ -15,6 +15,7 @@ import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
@@ -277,7 +278,7 @@ public final class Replica {
         }
     }
 
-    private Checkpoints checkpoints() {
+    Checkpoints checkpoints() {
         if (checkpoints == null) {
             checkpoints = new Checkpoints(this);
         }
@@ -355,7 +356,12 @@ public final class Replica {
         if (ackOwed) {
             ackOwed = false;
             Ack ack = ack(-1, false, 0);
-            broadcast(ack);
+            if (leads() || leader == 0 || voice.standing() != Standing.SURE || !chain.rosterIsCommitted()) {
+                broadcast(ack);
+            } else {
+                host.send(leader, ack);
+                checkpoints().onAsk(leader, new Claim(shard, chain.synced(), chain.committedRoster().generation()));
+            }
             // A replica far behind has yet to read the roster that names its leader.
             if (leader != 0 && !tally.isMember(leader)) {
                 host.send(leader, ack);
