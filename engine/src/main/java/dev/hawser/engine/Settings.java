@@ -20,7 +20,7 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
         long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
         return cores >= 2
-                ? new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, 20_000)
+                ? new Settings(node, failureMillis, repairGraceMillis, queueBytes, Long.getLong("g", 1200), 20_000)
                 : new Settings(node, failureMillis, repairGraceMillis, queueBytes, 2500, (long) (1500 * cores) + 1);
     }
 
