@@ -199,7 +199,8 @@ public final class Replica {
 
     /** Adds a checked run to the log. */
     void append(Run run) {
-        Chain.Reign before = chain.reign();
+        // A seat that was only in the entries being replaced was never another's to take.
+        Chain.Reign before = chain.reignAt(run.first().index() - 1);
         boolean replaces = run.first().index() <= chain.lastIndex();
         chain.append(run, onSynced);
         if (replaces || run.first().body() instanceof Control) {
@@ -364,7 +365,11 @@ public final class Replica {
     }
 
     Ack ack(long resendAfter, boolean wantsProof, long echo) {
-        return new Ack(shard, term, chain.synced(), voice, resendAfter, wantsProof, echo);
+        // An empty replica takes no seat in a generation that is over. It may have been one of that generation's
+        // members, and deleted the very entries that ended it.
+        boolean seatless = voice.standing() == Standing.BLANK
+                && chain.roster().generation() < host.membership().settledGeneration(shard);
+        return new Ack(shard, term, chain.synced(), seatless ? Voice.SEATLESS : voice, resendAfter, wantsProof, echo);
     }
 
     void broadcast(Message message) {

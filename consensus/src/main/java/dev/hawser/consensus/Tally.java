@@ -140,7 +140,7 @@ final class Tally {
         for (int at = 0, bit = 1; at < seats.length; at += WORDS, bit <<= 1) {
             if (seats[at + INDEX] >= index) {
                 long weight = seats[at + WEIGHT];
-                boolean isSeated = seats[at + NONCE] == seats[at + SEATED_NONCE];
+                boolean isSeated = seats[at + NONCE] == seats[at + SEATED_NONCE] && seats[at + NONCE] != 0;
                 sure |= (isSeated && weight == Standing.SURE.ordinal()) || weight == VOUCH_CHECKED ? bit : 0;
                 seated |= isSeated ? bit : 0;
                 blank |= weight == Standing.BLANK.ordinal() ? bit : 0;

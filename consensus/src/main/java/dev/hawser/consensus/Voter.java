@@ -16,6 +16,10 @@ final class Voter {
 
     static @Nullable Rejection onCanvass(Replica replica, Message.Canvass canvass) {
         Ballot ballot = canvass.ballot();
+        // A node that has left a shard and come back has deleted what it promised to the generations before.
+        if (ballot.electorate().generation() < replica.host.membership().settledGeneration(replica.shard)) {
+            return Rejection.NOT_MEMBER;
+        }
         long provenTerm = ballot.binding() ? ballot.term() : ballot.term() - 1;
         if (provenTerm < replica.term()) {
             return replica.wrongTerm(ballot.candidate(), provenTerm);

@@ -120,6 +120,44 @@ class MembershipFaultsTest {
         });
     }
 
+    /** C and D have deleted what they promised as members before, so with B's old disk a majority has forgotten. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatLeftAShardAndCameBackDoNotReviveItsOldMembers(boolean oldLeaderLives) {
+        Stage.play(7, 1, s -> {
+            Machine f = s.nodes.get(5);
+            Machine g = s.nodes.get(6);
+            s.operator.move(DIRECTORY, ids(f, g, s.c));
+            s.settle();
+            SimulatedDisk beforeMoving = s.b.disk.copy();
+            s.dam((_, to, message) -> message instanceof Message.Deltas && ids(s.a, s.e).contains(to));
+            // A goes on hearing from everyone, and so on leading; the others hear that it has resigned.
+            Stage.Dam cut = s.dam((from, to, message) -> message instanceof Message.ForShard
+                    && ids(s.a, s.e).contains(to) != ids(s.a, s.e).contains(from.node()));
+            Message resign = new Message.Resign(0, s.replica(s.a).term(), s.b.node);
+            List.of(s.c, s.d, s.b).forEach(node -> s.deliver(s.a, node, resign));
+            s.moveAndWait(s.b, f, g, s.a, s.e);
+            s.until("C and D delete the shard", () -> s.replica(s.c) == null && s.replica(s.d) == null);
+            s.commit(s.b);
+
+            s.dam((from, to, message) -> message instanceof Message.ForShard bound && bound.shard() == 0
+                    && (ids(f, g).contains(to) || ids(f, g).contains(from.node())));
+            s.dam((_, to, message) -> message instanceof Message.Deltas && to == s.b.node);
+            s.b.restore(beforeMoving);
+            s.operator.move(0, ids(s.a, s.b, s.c, s.d, s.e));
+            s.until("C and D have it again", () -> s.replica(s.c) != null && s.replica(s.d) != null);
+            assertTrue(s.anyLeads(s.a));
+            if (!oldLeaderLives) {
+                s.a.kill();
+                s.a.start();
+            }
+            s.b.start();
+            cut.remove();
+            Call x = s.send(s.a, s.newAppend());
+            s.never(20 * SECOND, "the old members commit", () -> x.reply() instanceof Reply.Appended);
+        });
+    }
+
     @Test
     void row12AnIsolatedLeaderCannotShrinkItsOwnQuorum() {
         Stage.play(s -> {

@@ -61,11 +61,15 @@ public final class Network {
         return changedAt;
     }
 
+    void changed() {
+        changedAt = world.scheduler.now();
+    }
+
     /** Stops what one group sends to the other. */
     public void silence(Collection<Machine> from, Collection<Machine> to) {
         world.trace(() -> "nothing from " + from + " reaches " + to);
         from.forEach(machine -> machine.unheardBy.addAll(to));
-        changedAt = world.scheduler.now();
+        changed();
     }
 
     public void partition(Collection<Machine> side, Collection<Machine> otherSide) {
@@ -76,7 +80,7 @@ public final class Network {
     public void heal() {
         world.trace(() -> "the network heals");
         world.machines().forEach(machine -> machine.unheardBy.clear());
-        changedAt = world.scheduler.now();
+        changed();
     }
 
     /** Adds up to this much delay to each frame from or to the machine. */

@@ -72,6 +72,7 @@ public final class World {
     public void scrap(Machine machine) {
         machine.kill();
         machines.remove(machine);
+        network.changed();
     }
 
     public void watch(Watcher watcher) {
