@@ -43,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         READING, SERVING, DISCARDING
     }
 
+    final DecoderMemory decoderMemory;
     private final HttpApi api;
     @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
     private ChannelHandlerContext context;
@@ -58,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     Connection(HttpApi api) {
         this.api = api;
+        decoderMemory = new DecoderMemory(api.admission(), () -> known);
     }
 
     @Override
@@ -75,6 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext ignored, Object message) {
+        decoderMemory.decoded((HttpObject) message);
         waiting.add((HttpObject) message);
         drain();
     }
@@ -108,13 +111,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(part);
             }
         }
+        if (waiting.isEmpty()) {
+            decoderMemory.drained();
+        }
         context.channel().config().setAutoRead(waiting.isEmpty());
     }
 
     private void accept(HttpObject part) {
         if (part.decoderResult().cause() instanceof TooLongFrameException) {
             throw Problem.of(ErrorCode.TOO_LARGE,
-                    "the request line and the headers may each take " + HttpLimits.HEAD_BYTES + " bytes");
+                    "the request line and the headers may each take " + HttpLimits.HEAD_BYTES
+                            + " bytes, and there may be " + HttpLimits.HEADERS + " headers");
         }
         if (part.decoderResult().isFailure()) {
             throw Problem.badRequest("this is not a valid HTTP/1.1 request; check that names are percent-encoded");

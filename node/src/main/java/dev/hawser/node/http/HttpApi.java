@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -43,9 +44,12 @@ final class HttpApi {
 
     /** Speaks HTTP on an admitted channel, after whatever its pipeline already holds. */
     void attach(Channel channel) {
-        channel.pipeline().addLast(new HttpServerCodec(new HttpDecoderConfig()
+        Connection connection = new Connection(this);
+        channel.pipeline().addLast(connection.decoderMemory, new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.HEAD_BYTES).setMaxHeaderSize(HttpLimits.HEAD_BYTES)
-                .setMaxChunkSize(HttpLimits.BODY_BYTES)), new Connection(this));
+                .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory()))
+                .setMaxChunkSize(HttpLimits.BODY_BYTES)), connection);
     }
 
     /** Never fails: every error becomes a problem response. */

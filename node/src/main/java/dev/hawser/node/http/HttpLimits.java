@@ -18,6 +18,7 @@ record HttpLimits(int connections, long bufferedBytes, int feeds, Duration idle,
     static final int BODY_BYTES = 2 << 20;
     /** For the request line, and again for the headers. Either may carry a cursor over thousands of shards. */
     static final int HEAD_BYTES = 64 << 10;
+    static final int HEADERS = 100;
 
     static HttpLimits forHeap(long heapBytes) {
         return new HttpLimits(Math.clamp(heapBytes >> 17, 512, 16_384), Math.max(heapBytes / 8, 16L << 20),

@@ -96,6 +96,33 @@ class ConnectionTest implements Backend {
     }
 
     @Test
+    void aHeadOfManyTinyHeadersIsRefusedBeforeItEnds() {
+        String out = exchange(open(), "GET /healthz HTTP/1.1\r\n" + "a:\r\n".repeat(4000));
+        assertTrue(out.startsWith("HTTP/1.1 413") && out.contains("100 headers"), out);
+    }
+
+    @Test
+    void longHeadsCountAgainstTheMemoryOfStrangers() {
+        String head = "GET /" + "x".repeat(60_000);
+        EmbeddedChannel first = open();
+        EmbeddedChannel second = open();
+        exchange(first, head);
+        exchange(second, head);
+        assertEquals(List.of(true, false), List.of(first.isOpen(), second.isOpen()));
+        first.close();
+        assertEquals(0, api.admission().bufferedBytes());
+    }
+
+    @Test
+    void pipelinedRequestsCountAgainstTheMemory() {
+        EmbeddedChannel channel = open();
+        String next = "GET / HTTP/1.1\r\n" + "a:\r\n".repeat(90) + "\r\n";
+        exchange(channel, post("bad", BODY.length()) + BODY + next.repeat(100));
+        assertFalse(channel.isOpen());
+        assertEquals(0, api.admission().bufferedBytes());
+    }
+
+    @Test
     void strangersMakeWayWhenConnectionsRunOut() {
         EmbeddedChannel known = open();
         exchange(known, get("/healthz"));
