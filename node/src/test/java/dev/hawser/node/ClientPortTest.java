@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.Profile;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
@@ -24,10 +26,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -96,6 +101,31 @@ class ClientPortTest implements NodeConnection.Listener {
         held.forEach(Runnable::run);
         connection.send(20, new Request.Call("k", "op", new byte[1_000_000]));
         until("room is given back", () -> held.size() == 9);
+    }
+
+    @Test
+    void pagesThatAreMadeFasterThanTheyAreSentAreNotKept() throws IOException {
+        acceptor.close();
+        List<WeakReference<Reply>> made = new ArrayList<>();
+        CompletableFuture<Long> kept = new CompletableFuture<>();
+        // It answers on the connection's own thread, so nothing is sent until it has answered all of one frame.
+        port = new ClientPort((_, reply) -> {
+            Reply page = new Reply.Page(
+                    List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", new byte[1 << 20]))), 0, 1, "", 1);
+            made.add(new WeakReference<>(page));
+            reply.accept(page);
+            if (made.size() == 64) {
+                System.gc();
+                kept.complete(made.stream().filter(each -> !each.refersTo(null)).count());
+            }
+        }, 16 << 20, refusals);
+        acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
+                refusals);
+        NodeConnection connection = open(cluster.admin(), 1, 0);
+        connection.loop()
+                .execute(() -> IntStream.range(0, 64).forEach(i -> connection.send(i, new Request.Routes("k"))));
+        assertTrue(kept.join() <= 16, "pages kept: " + kept.join());
+        until("each is answered", () -> replies.size() == 64);
     }
 
     @Test

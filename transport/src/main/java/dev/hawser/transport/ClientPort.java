@@ -3,10 +3,12 @@ package dev.hawser.transport;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,18 +23,21 @@ public final class ClientPort {
             "too many requests are in flight at this node; retry after a pause");
     /** What a request costs to remember, beyond its own bytes. */
     private static final int REQUEST_OVERHEAD_BYTES = 256;
+    private static final int EVENT_OVERHEAD_BYTES = 256;
+    private static final int SMALL_PAGE_BYTES = 16 << 10;
 
     private final BiConsumer<Request, Consumer<Reply>> handler;
     private final Consumer<Refusal> refused;
     private final long budgetBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private final AtomicLong bufferedBytes = new AtomicLong();
+    private final AtomicLong queuedPageBytes = new AtomicLong();
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
     /**
      * @param handler replies exactly once, on any thread
      * @param budgetBytes bounds the unanswered requests of all connections, of which one may take half; and, as much
-     *     again, their incomplete frames and unsent replies
+     *     again, their incomplete frames and unsent replies; and, as much again, pages not yet encoded
      */
     public ClientPort(BiConsumer<Request, Consumer<Reply>> handler, long budgetBytes, Consumer<Refusal> refused) {
         this.handler = handler;
@@ -65,7 +70,19 @@ public final class ClientPort {
         }
     }
 
-    private record Answer(long id, Reply reply) {}
+    /** About the memory that a page holds, or 0 for a small one and for any other reply. */
+    private static int largePageBytes(Reply reply) {
+        List<StoredEvent> events = reply instanceof Reply.Page page
+                ? page.events()
+                : reply instanceof Reply.FeedPage feed ? feed.events() : List.of();
+        int bytes = 0;
+        for (StoredEvent stored : events) {
+            bytes += EVENT_OVERHEAD_BYTES + stored.event().data().length;
+        }
+        return bytes > SMALL_PAGE_BYTES ? bytes : 0;
+    }
+
+    private record Answer(long id, Reply reply, int queuedBytes) {}
 
     private final class Session extends Framed<Answer> {
         private final AtomicInteger inFlight = new AtomicInteger();
@@ -74,6 +91,7 @@ public final class ClientPort {
         /** When this connection last held nothing, finished a frame or had a write taken. */
         private volatile long movedNanos;
         private boolean released;
+        private long ownPageBytes;
         private int partBytes;
         private int refusedSinceWrite;
 
@@ -108,14 +126,26 @@ public final class ClientPort {
             if (inFlight.get() >= NodeConnection.MAX_IN_FLIGHT || inFlightBytes.get() + bytes > budgetBytes / 2
                     || heldBytes.get() + bytes > budgetBytes) {
                 refusedSinceWrite++;
-                enqueue(new Answer(id, BUSY));
+                enqueue(new Answer(id, BUSY, 0));
                 return;
             }
             hold(1, bytes);
             handler.accept(request, reply -> {
                 hold(-1, -bytes);
-                enqueue(new Answer(id, reply));
+                int large = largePageBytes(reply);
+                enqueue(large == 0 || queuePage(large) ? new Answer(id, reply, large) : new Answer(id, BUSY, 0));
             });
+        }
+
+        /** Many threads read pages and one encodes them, so small requests can make them faster than they leave. */
+        private synchronized boolean queuePage(long bytes) {
+            if (released || (bytes > 0
+                    && (ownPageBytes + bytes > budgetBytes / 2 || queuedPageBytes.get() + bytes > budgetBytes))) {
+                return false;
+            }
+            ownPageBytes += bytes;
+            queuedPageBytes.addAndGet(bytes);
+            return true;
         }
 
         private void hold(int requests, int bytes) {
@@ -158,6 +188,7 @@ public final class ClientPort {
 
         private synchronized void release() {
             setBuffered(0);
+            queuePage(-ownPageBytes);
             released = true;
             sessions.remove(this);
         }
@@ -173,6 +204,9 @@ public final class ClientPort {
 
         @Override
         protected void encode(Answer answer, WireWriter out) {
+            if (answer.queuedBytes() > 0) {
+                queuePage(-answer.queuedBytes());
+            }
             // A small read can have a large reply. Dropping one loses nothing, unlike dropping an append's.
             boolean read = answer.reply() instanceof Reply.Page || answer.reply() instanceof Reply.FeedPage;
             (read && unsentBytes() > budgetBytes / 2 ? BUSY : answer.reply()).write(out.number(answer.id()));
