@@ -74,7 +74,7 @@ public final class Node implements AutoCloseable {
             wiring = new Wiring(parts, directory, openStore(parts));
             onClose(parts.loop()::stop);
             onClose(wiring.links);
-            operations = new Operations(directory, alarms);
+            operations = new Operations(directory, wiring.engine::isCurrent, alarms);
             wiring.keeper.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node()));

@@ -13,11 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The named operations that {@link Request.Call} reaches. Each call has a virtual thread, so a handler may block. */
 public final class Operations {
     private static final int MAX_RUNNING = 1024;
+    private static final Reply UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
+            "the credential is unknown or revoked");
 
     /** The credential is valid; what it may do is for the handler to check, unless it was registered for admins. */
     public interface Handler {
@@ -27,9 +30,13 @@ public final class Operations {
     private final Directory directory;
     private final Alarms alarms;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
-    private final Semaphore running = new Semaphore(MAX_RUNNING);
+    private final BooleanSupplier directoryIsCurrent;
+    /** Apart, so that no tenant can keep operators out. */
+    private final Semaphore runningForAdmins = new Semaphore(MAX_RUNNING);
+    private final Semaphore runningForOthers = new Semaphore(MAX_RUNNING);
 
-    Operations(Directory directory, Alarms alarms) {
+    Operations(Directory directory, BooleanSupplier directoryIsCurrent, Alarms alarms) {
+        this.directoryIsCurrent = directoryIsCurrent;
         this.directory = directory;
         this.alarms = alarms;
     }
@@ -50,14 +57,29 @@ public final class Operations {
                 : Reply.Failure.of(ErrorCode.FORBIDDEN, name + " needs the admin credential"));
     }
 
+    /**
+     * For a handler that shows tenants' names or data. A node that has just started may still honour a credential that
+     * was revoked while it was away. Other handlers must work then, since they are how an operator brings it back.
+     */
+    public Handler onceCurrent(Handler handler) {
+        return (credential, call) -> {
+            if (!directoryIsCurrent.getAsBoolean()) {
+                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting");
+            }
+            // It may have caught up since the call was let in.
+            return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);
+        };
+    }
+
     void handle(Request.Call call, Consumer<Reply> reply) {
         long version = directory.version();
         Credential credential = directory.authenticate(call.key());
         Handler handler = handlers.get(call.operation());
+        Semaphore running = credential != null && credential.admin() ? runningForAdmins : runningForOthers;
         if (credential == null) {
             reply.accept(Directory.notBefore(call.key()) > version
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
-                    : Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "the credential is unknown or revoked"));
+                    : UNAUTHENTICATED);
         } else if (handler == null) {
             reply.accept(Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation"));
         } else if (!running.tryAcquire()) {

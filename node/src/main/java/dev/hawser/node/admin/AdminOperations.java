@@ -54,14 +54,20 @@ public final class AdminOperations {
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
-        operations.registerForAdmins(AdminClient.TENANTS, (_, call) -> page(call, admin.directory.tenants()
-                .map(tenant -> new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond())),
-                TenantInfo::name, TenantInfo::write));
-        operations.registerForAdmins(AdminClient.CREDENTIALS, (_, call) -> page(call, admin.directory.credentials()
-                .map(each -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label())),
-                Credential::name, Credential::write));
+        operations.registerForAdmins(AdminClient.TENANTS,
+                operations.onceCurrent((_, call) -> page(call, admin.directory.tenants()
+                        .map(tenant -> new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond())),
+                        TenantInfo::name, TenantInfo::write)));
+        operations
+                .registerForAdmins(
+                        AdminClient.CREDENTIALS, operations.onceCurrent((_, call) -> page(
+                                call, admin.directory.credentials()
+                                        .map(each -> new Credential(each.id(), 0, each.access(), each.tenants(),
+                                                each.label())),
+                                Credential::name, Credential::write)));
         operations.registerForAdmins(AdminClient.AUDIT,
-                (_, call) -> page(call, admin.directory.audit(), AdminClient::auditKey, Outcome::write));
+                operations.onceCurrent(
+                        (_, call) -> page(call, admin.directory.audit(), AdminClient::auditKey, Outcome::write)));
     }
 
     private NodeStatus status() throws InterruptedException, ExecutionException {

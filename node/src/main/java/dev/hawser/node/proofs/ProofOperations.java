@@ -64,7 +64,7 @@ public final class ProofOperations {
         Map.<String, Operation>of(ProofCalls.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
                 ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page)
                 .forEach((name, operation) -> operations.registerBlocking(name,
-                        (credential, call) -> proofs.authorised(credential, call, operation)));
+                        operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
     }
 
     private Reply authorised(Credential credential, Request.Call call, Operation operation) throws Exception {
@@ -96,6 +96,8 @@ public final class ProofOperations {
                 : engine.store().findEvent(shard, Draft.eventKey(streamKey, id));
         Entry entry = index == 0 ? null : engine.store().entry(shard, index);
         if (entry == null || !(entry.body() instanceof Batch batch)) {
+            // A replica that has left since also finds nothing, and this refuses in that case.
+            checkpoint(shard, 0);
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + version : "event with that id"));
         }
