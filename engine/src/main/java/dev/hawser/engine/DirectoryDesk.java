@@ -24,6 +24,8 @@ import java.util.random.RandomGenerator;
 final class DirectoryDesk {
     private static final int MAX_WAITING_REPORTS = 256;
     private static final int MAX_REPORT_BYTES = 4096;
+    /** Keeps a run below the weight at which followers refuse it. */
+    private static final int MAX_BATCH_BYTES = 3 << 20;
 
     private record Submitted(long index, Consumer<Reply> reply, long at) {}
 
@@ -82,6 +84,10 @@ final class DirectoryDesk {
         HostedShard shard = shards.get(Shards.DIRECTORY);
         if (shard == null) {
             reply.accept(shards.misrouted(Shards.DIRECTORY));
+            return;
+        }
+        if (records.stream().mapToLong(record -> record.length).sum() > MAX_BATCH_BYTES) {
+            reply.accept(Reply.Failure.of(ErrorCode.TOO_LARGE, "an order takes at most " + MAX_BATCH_BYTES + " bytes"));
             return;
         }
         RandomGenerator random = loop.platform.random();

@@ -184,9 +184,10 @@ public final class Engine {
 
     /** Takes one frame from a peer. The buffer is not kept. */
     public void receive(Peer from, ByteBuffer frame) {
-        int bytes = frame.remaining();
+        int encodedBytes = frame.remaining();
         List<Verified> passed = gate.admit(from, frame);
         if (!passed.isEmpty()) {
+            long bytes = Math.max(encodedBytes, entryWeight(passed));
             waitingFrameBytes.addAndGet(bytes);
             long arrivedAt = loop.platform.nanos();
             loop.post(() -> {
@@ -198,6 +199,14 @@ public final class Engine {
                 loop.platform.wake();
             }
         }
+    }
+
+    private static long entryWeight(List<Verified> messages) {
+        long weight = 0;
+        for (Verified verified : messages) {
+            weight += verified.message().entryWeight();
+        }
+        return weight;
     }
 
     private void dispatch(Verified verified) {

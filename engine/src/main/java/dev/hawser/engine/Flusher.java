@@ -3,7 +3,6 @@ package dev.hawser.engine;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.message.Message;
 import java.util.ArrayDeque;
@@ -81,13 +80,7 @@ final class Flusher {
     private static int weight(Message message) {
         return switch (message) {
             case Message.Ack _,Message.Probe _ -> 80;
-            case Message.Append append -> {
-                int bytes = 0;
-                for (Run run : append.runs()) {
-                    bytes += run.weight();
-                }
-                yield bytes;
-            }
+            case Message.Append append -> append.entryWeight();
             case Message.Copy _,Message.Deltas _ -> FRAME_BYTES;
             default -> 2048;
         };

@@ -1,5 +1,6 @@
 package dev.hawser.protocol.gate;
 
+import dev.hawser.api.Limits;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Batch;
@@ -146,6 +147,10 @@ public final class Gate {
             if (rejection != null) {
                 return rejection;
             }
+            // An earlier term's entry may have committed before its tenant was known, so it has to be let through.
+            if (run.first().term() == append.term() && !belongs(append.shard(), run)) {
+                return Rejection.WRONG_SHARD;
+            }
             if (run.last().term() > append.term()) {
                 return Rejection.UNPROVEN_TERM;
             }
@@ -157,12 +162,28 @@ public final class Gate {
         return before == null ? Rejection.MALFORMED : null;
     }
 
+    private boolean belongs(int shard, Run run) {
+        for (Entry entry : run.entries()) {
+            if (entry.body() instanceof Batch batch && !membership.belongs(shard, batch.draft())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private @Nullable Rejection checkRun(int shard, Run run) {
+        if (run.weight() > Run.MAX_WEIGHT) {
+            return Rejection.MALFORMED;
+        }
         Position before = null;
         for (Entry entry : run.entries()) {
-            if (entry.shard() != shard
-                    || (entry.body() instanceof Batch batch && !membership.belongs(shard, batch.draft()))) {
+            if (entry.shard() != shard) {
                 return Rejection.WRONG_SHARD;
+            }
+            // Later leaders count on from a version, so it must leave them room for as long as the log can grow.
+            if (entry.body() instanceof Batch batch
+                    && (batch.lastVersion() - 1) / Limits.APPEND_EVENTS >= entry.index()) {
+                return Rejection.MALFORMED;
             }
             if (before != null && !(entry.follows(before) && entry.term() == before.term())) {
                 return Rejection.BROKEN_CHAIN;

@@ -11,7 +11,7 @@ public sealed interface Body permits Batch, Control {
     /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
     Id128 owner();
 
-    /** About how many bytes the encoding takes. */
+    /** About how many bytes it takes, encoded or in memory. */
     int weight();
 
     void write(WireWriter out);

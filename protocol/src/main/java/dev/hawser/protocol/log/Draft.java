@@ -18,6 +18,8 @@ public final class Draft {
     private static final int ID_BYTES = 16;
     /** What an entry adds to its draft, roughly. */
     private static final int ENTRY_BYTES = 96;
+    /** An event's digest and key take this much memory, however few bytes it has. */
+    private static final int LEAST_EVENT_BYTES = 96;
 
     private final byte[] encoded;
     private final int namesEnd;
@@ -148,6 +150,6 @@ public final class Draft {
     }
 
     public int weight() {
-        return ENTRY_BYTES + encoded.length;
+        return ENTRY_BYTES + Math.max(encoded.length, LEAST_EVENT_BYTES * eventKeys.size());
     }
 }

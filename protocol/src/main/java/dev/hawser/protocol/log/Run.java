@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
@@ -12,6 +13,8 @@ import java.util.List;
  */
 public record Run(List<Entry> entries, Seal seal) {
     public static final int MAX_ENTRIES = 4096;
+    /** Above the largest append or order, and small enough that any run fits a frame after a full catch-up batch. */
+    public static final int MAX_WEIGHT = 7 << 19;
 
     public Entry first() {
         return entries.getFirst();
@@ -42,7 +45,11 @@ public record Run(List<Entry> entries, Seal seal) {
     }
 
     public static Run read(Hash cluster, WireReader in) {
-        Run run = new Run(in.list(MAX_ENTRIES, from -> Entry.read(cluster, from)), Seal.read(in));
+        return read(in, from -> Entry.read(cluster, from));
+    }
+
+    public static Run read(WireReader in, Function<WireReader, Entry> entries) {
+        Run run = new Run(in.list(MAX_ENTRIES, entries), Seal.read(in));
         WireReader.require(!run.entries.isEmpty(), "empty run");
         return run;
     }

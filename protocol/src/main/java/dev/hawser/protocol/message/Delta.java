@@ -6,6 +6,7 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
+import java.util.function.Function;
 
 /** Consecutive directory entries, and a checkpoint on the last. Any node can relay one and none can forge one. */
 public record Delta(List<Entry> entries, Checkpoint checkpoint) {
@@ -16,7 +17,11 @@ public record Delta(List<Entry> entries, Checkpoint checkpoint) {
     }
 
     public static Delta read(Hash cluster, WireReader in) {
-        Delta delta = new Delta(in.list(MAX_ENTRIES, from -> Entry.read(cluster, from)), Checkpoint.read(in));
+        return read(in, from -> Entry.read(cluster, from));
+    }
+
+    static Delta read(WireReader in, Function<WireReader, Entry> entries) {
+        Delta delta = new Delta(in.list(MAX_ENTRIES, entries), Checkpoint.read(in));
         WireReader.require(!delta.entries.isEmpty(), "empty delta");
         return delta;
     }

@@ -48,7 +48,8 @@ public record Frame(Hash cluster, List<Message> messages) {
     public static Frame read(WireReader in) {
         WireReader.require(in.u8() == FORMAT, "unknown frame format");
         Hash cluster = Hash.read(in);
-        Frame frame = new Frame(cluster, in.list(MAX_MESSAGES, from -> read(cluster, from)));
+        FrameEntries entries = new FrameEntries(cluster);
+        Frame frame = new Frame(cluster, in.list(MAX_MESSAGES, from -> read(from, entries)));
         WireReader.require(!in.hasMore(), "trailing bytes");
         return frame;
     }
@@ -81,11 +82,11 @@ public record Frame(Hash cluster, List<Message> messages) {
         return Shards.write(message.shard(), out.u8(type));
     }
 
-    private static Message read(Hash cluster, WireReader in) {
+    private static Message read(WireReader in, FrameEntries entries) {
         return switch (in.u8()) {
             case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
                     in.bool(), in.number());
-            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, from -> Run.read(cluster, from)));
+            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, from -> Run.read(from, entries)));
             case 2 -> new ShowTerm(Shards.read(in), in.number(), TermProof.read(in));
             case 3 -> new Probe(Shards.read(in), in.number());
             case 4 -> new Canvass(Shards.read(in), Ballot.read(in), in.optional(Tip::read),
@@ -96,9 +97,9 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 8 -> new Attest(Shards.read(in), Claim.read(in), Seal.read(in));
             case 9 -> new Proven(Shards.read(in), Checkpoint.read(in));
             case 10 -> new Fetch(Shards.read(in), in.number());
-            case 11 -> new Copy(Shards.read(in), Run.read(cluster, in));
+            case 11 -> new Copy(Shards.read(in), Run.read(in, entries));
             case 12 -> new Pull(in.number());
-            case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(cluster, from)));
+            case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));
             case 15 -> new Report(in.u8(), in.bytes());
             default -> throw new MalformedException("unknown message");

@@ -16,13 +16,27 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node says to another. Nothing here is believed until the gate has checked it. */
 public sealed interface Message {
+    /** The weight of the entries that it carries. */
+    default int entryWeight() {
+        return 0;
+    }
+
     /** A message between replicas of one shard. */
     sealed interface ForShard extends Message {
         int shard();
     }
 
     /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
-    record Append(int shard, long term, List<Run> runs) implements ForShard {}
+    record Append(int shard, long term, List<Run> runs) implements ForShard {
+        @Override
+        public int entryWeight() {
+            int weight = 0;
+            for (Run run : runs) {
+                weight += run.weight();
+            }
+            return weight;
+        }
+    }
 
     /**
      * A term's proof, shown to anyone behind. From that term's leader, it also asks for an ack.
@@ -75,13 +89,24 @@ public sealed interface Message {
     record Fetch(int shard, long index) implements ForShard {}
 
     /** Answers a {@link Fetch}. */
-    record Copy(int shard, Run run) implements ForShard {}
+    record Copy(int shard, Run run) implements ForShard {
+        @Override
+        public int entryWeight() {
+            return run.weight();
+        }
+    }
 
     /** Asks for directory deltas after a version, and so also announces that the sender has reached it. */
     record Pull(long after) implements Message {}
 
     /** Directory deltas in order. Each is checked as it is applied, against the directory before it. */
-    record Deltas(List<Delta> deltas) implements Message {}
+    record Deltas(List<Delta> deltas) implements Message {
+        @Override
+        public int entryWeight() {
+            return deltas.stream().flatMap(delta -> delta.entries().stream()).mapToInt(entry -> entry.body().weight())
+                    .sum();
+        }
+    }
 
     /** The sender has been vouched for. */
     record Vouched(Vouch vouch) implements Message {}
