@@ -1,0 +1,60 @@
+# A review by a model that did not write the code
+
+One pass over `protocol`, `consensus`, `engine`, `directory`, `storage`, `transport`, `node` and the client's retries,
+looking for a lost append, a wrong or stale answer, a leak between tenants, and bytes that crash, fill or wedge a node.
+It is a reading, not a proof: it missed the client's late acknowledgement that was reported as a refusal, which another
+reading found at the same time.
+
+## The formats page
+
+Before reading any Java, the reviewer wrote [`verifier/`](../verifier/verify.mjs) from `docs/formats.md`. It accepted real
+receipts on its first run: plain, after both kinds of rotation, and after the directory had moved. The page had no error.
+It did not say that JSON numbers are plain digits, or that there is exactly one data field; now it does. `JSON.parse`
+hides repeated fields and rounds large integers, so the verifier takes values from the tokens.
+
+## Findings, fixed
+
+Each has a test that failed before its fix, unless it says otherwise. The sizes are worked out from the code; no node was
+run out of memory.
+
+| Who | What | Fix | Test |
+|---|---|---|---|
+| A revoked credential | Named operations bypass the engine's front door, and so its rule that a node answers nobody until its directory is current. A node that restarted after missing a revocation served export pages and the lists of tenants. | `Operations.onceCurrent` | `RevokedCredentialTest` |
+| A tenant | Slow proof calls could take all 1,024 places for operations, and so shut out the order that revokes them. | Admins have their own places. | the same |
+| A tenant | The client port bounded replies once encoded, but not those waiting to be. Thousands of small reads could each hold a page of 1 MiB. | Pages count from when they are made. | `ClientPortTest` |
+| Any host | HTTP heads were outside the memory budget. Netty limits headers by bytes, so 64 KiB can be 32,000 headers, or about 3 MB, on a port that allows a connection for each 128 KiB of heap. | 100 headers, and `DecoderMemory` | `ConnectionTest` |
+| Any node | An empty event is 4 bytes in a frame and about 90 decoded, before any check. The backlog counted the 4. | An event weighs at least 96, and decoding stops at a frame's weight. | `HostileLeaderTest` |
+| A leader | It could write a version just below 2^62. The next, honest leader would count past that, and write an entry that no node can decode, itself included at its next start. | At most 1,000 versions for each index, which honest leaders keep by induction. | the same |
+| A leader | It could commit a run of nearly 16 MiB. Later leaders would send it after other runs, in a frame that closes the link. | `Run.MAX_WEIGHT` | the same |
+| A leader | It could commit an entry for a tenant that did not exist yet. Once the tenant did, every replica that was catching up would refuse that entry for ever. | The tenant is checked only in the sender's own term. Reads already check it again. | the same |
+| Nobody | A receipt could say "no such version" if the replica was dropped between two steps. | It asks the replica again before saying so. | none |
+
+The three by a leader share a cause: a rule that followers apply to an entry must be one that the entry, and its honest
+successors, still pass years later.
+
+## Findings, open
+
+- **Nothing rations a member's messages.** Reports are verified on the directory leader's loop, 16,384 to a frame, and a
+  valid one can be repeated into the log. A limit for each sender would also slow honest relays in a large move, so it
+  needs measuring first.
+- **A follower's uncommitted tail is unbounded**, [on purpose](raft-without-trusted-numbers.md). A hostile leader can grow it.
+- **A client believes a routing table's version.** One lying node can hide the others from it until it restarts.
+- **A replica that loses its seat draws a new nonce**, which `node vouch` does not name, so it needs a restart first.
+- **A leader can cut the same entries into different runs** for different followers. One whose run ends inside a later
+  leader's run refuses it as a conflict.
+- **HTTPS handshakes have no rate limit**, unlike the other two ports, and share threads with peers' frames.
+
+## Checked, and found sound
+
+| Subject | Why it holds |
+|---|---|
+| Nonces with joint rosters | Each set needs its own majority of seated, sure voices, or everyone with a minority blank. Commits, votes and reads share that rule. |
+| Checkpoints signed as acks | A signer is sure, has synced the entry in its own term, and has that generation alone as its newest roster. |
+| Fresh reads at a replica with an old roster | A majority of the old set holds the joint entry, so the round cannot end before the replica has committed it. |
+| Truncation | Never below the commit or inside a run. A sync that began before a cut acknowledges nothing. |
+| Readers beside the loop | Index rows are published with a release, and the head last. A run stays in the tail until it is indexed. The tail buffer is checked after the copy, a closed table is retried, and a dropped replica is noticed after the read. |
+| Conflicts as proof of absence | Ids are looked up first, and only a version past the expected one counts. |
+| Ed25519 in ACCP | Its source resets the message in a `finally`, so a failed verification leaves no state. A signature with the group order added is refused, which a test now holds. |
+| TLS | Resumed sessions are checked again, only a CA may issue, and the key floor is checked at the link, the gate and the loop. |
+| Netty with reads paused | It reads on until one message is complete, so one frame for each link is the overshoot. |
+| Files | The folder is synced after each create and rename, a start syncs what a killed process left, and a failed sync is never retried. |
