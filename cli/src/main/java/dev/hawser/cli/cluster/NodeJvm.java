@@ -73,7 +73,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                 "-XX:ActiveProcessorCount=" + coresPerProcess()));
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
             command.addAll(heapMib() < 512 || coresPerProcess() == 1
-                    ? List.of("-XX:+UseSerialGC")
+                    ? List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=256m")
                     : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
         }
         if (crowded()) {
