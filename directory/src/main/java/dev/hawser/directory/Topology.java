@@ -1,5 +1,6 @@
 package dev.hawser.directory;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.protocol.Shards;
 import dev.hawser.wire.WireReader;
@@ -54,6 +55,14 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
     /** The nodes that may be given shards. */
     public List<NodeSpec> active() {
         return nodes.stream().filter(node -> node.state() == NodeState.ACTIVE).map(NodeEntry::spec).toList();
+    }
+
+    /**
+     * The newest authority that a node's key floor is under. One that is only published may still be lost with a disk,
+     * and nobody could check a key that it had enrolled straight at a node.
+     */
+    public int authorityInUse() {
+        return members().stream().mapToInt(node -> KeyRank.authority(node.keyFloor())).max().orElse(authorityFloor);
     }
 
     public List<Integer> hostedShards(int node) {

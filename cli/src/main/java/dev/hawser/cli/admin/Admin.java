@@ -190,6 +190,13 @@ public final class Admin implements AutoCloseable {
                         + " profile that `hawser keys rotate --authority` rewrote"));
     }
 
+    /** That epoch's authority if the profile holds its secrets, or else the newest. */
+    Authority authority(int epoch) {
+        return profile.authorities().stream().map(Authority::of)
+                .filter(held -> held.epoch() == epoch && isPublished(held, topology())).findFirst()
+                .orElseGet(this::authority);
+    }
+
     /** As last seen. */
     private Topology topology() {
         return (known == null ? directory() : known).topology();

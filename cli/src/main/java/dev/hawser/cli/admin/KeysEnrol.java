@@ -38,8 +38,9 @@ public final class KeysEnrol extends AdminCommand {
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
             PublicKeys next = PublicKeys.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
             NodeStatus report = Admin.await(new AdminClient(client).reports(List.of(node))).given().get(node);
-            IssuedKey issued = Rotation.issue(admin, admin.authority(), entry, report == null ? 0 : report.keyRank(),
-                    next);
+            long rankInUse = report == null ? 0 : report.keyRank();
+            int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
+            IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next);
             client.call(node, "install-keys", issued.encode());
             int epoch = KeyRank.epoch(issued.rank());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");

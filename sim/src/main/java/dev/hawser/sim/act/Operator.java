@@ -133,7 +133,7 @@ public final class Operator {
     public void reenrol(Machine machine) {
         NodeEntry entry = topology().node(machine.node);
         if (!entry.removed() && machine.signer().enrolment().rank() < entry.keyFloor()) {
-            machine.install(nextSigner(machine.node, authority()));
+            machine.install(nextSigner(machine.node, topology().authorityInUse()));
         }
     }
 
