@@ -196,7 +196,7 @@ final class Leader implements Role {
 
     @Override
     public boolean tick() {
-        if (!hasQuorum() || (!host.peers().healthy(host.self()) && othersCouldLead())) {
+        if (!hasQuorum() || othersWouldLeadBetter()) {
             resign(0);
             return true;
         }
@@ -244,8 +244,10 @@ final class Leader implements Role {
         return feeder == null ? replica.voice() : host.peers().reachable(node) ? feeder.voice() : null;
     }
 
-    private boolean othersCouldLead() {
-        return replica.quorum().isMajority(host.peers()::healthy);
+    private boolean othersWouldLeadBetter() {
+        Peers peers = host.peers();
+        return !peers.prompt(host.self())
+                && replica.quorum().isMajority(peers.healthy(host.self()) ? peers::prompt : peers::healthy);
     }
 
     /** Leadership returns to the preferred member when that one is fit, and leaves a node that is moving out. */
@@ -269,7 +271,7 @@ final class Leader implements Role {
         }
         for (int node : leaving ? preferred : preferred.subList(0, 1)) {
             Feeder feeder = feeder(node);
-            if (feeder != null && feeder.isFit() && host.mayStartChore()) {
+            if (feeder != null && feeder.isFit() && host.peers().prompt(node) && host.mayStartChore()) {
                 successor = node;
                 handOverAt = host.now();
                 finishHandOver();

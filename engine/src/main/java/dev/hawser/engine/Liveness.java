@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * The loop works from a view that it renews each tick, so one tick's replicas all see the same.
  */
 public final class Liveness {
-    private record Heard(Pulse pulse, long at) {}
+    private record Heard(Pulse pulse, long at) {
+        long roundTrip() {
+            return pulse.echo() == 0 ? 0 : at - pulse.echo();
+        }
+    }
 
     private final Loop loop;
     private final long boot;
@@ -35,6 +39,7 @@ public final class Liveness {
     private volatile long directoryVersion;
     private long excusedUntil;
     private long congestedUntil;
+    private long promptAt;
     private boolean congestion;
 
     Liveness(Loop loop, long boot) {
@@ -43,7 +48,8 @@ public final class Liveness {
         viewedAt = loop.now();
         excusedUntil = viewedAt;
         congestedUntil = viewedAt;
-        own = new Pulse(boot, true, false, true, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+        promptAt = viewedAt;
+        own = new Pulse(boot, true, false, false, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
     }
 
     /** The pulse to send to a peer now. A stuck loop is not vouched for. */
@@ -51,8 +57,9 @@ public final class Liveness {
         long now = loop.platform.nanos();
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
-        return new Pulse(boot, said.healthy() && moving, said.congested(),
-                isRecent(heard.get(to), now) || of(to) != null,
+        Heard last = heard.get(to);
+        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(),
+                isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt(),
                 directoryVersion, said.directoryHops(), said.led()).encode();
     }
 
@@ -122,17 +129,34 @@ public final class Liveness {
                 hops = pulse.hearsYou() ? Math.min(hops, pulse.directoryHops() + 1) : hops;
             }
         }
-        boolean changed = own.healthy() != healthy || next.length != view.length;
+        boolean lagging = isLagging(now);
+        boolean changed = own.healthy() != healthy || own.lagging() != lagging || next.length != view.length;
         for (int node = 0; node < next.length && !changed; node++) {
             changed = !Pulse.sayTheSame(next[node], view[node]);
         }
         view = next;
-        if (queueing) {
+        if (queueing || lagging) {
             congestedUntil = now + loop.settings.failureNanos();
         }
-        own = new Pulse(boot, healthy, congestedUntil - now > 0, true, 0, hops, led);
+        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, true, 0, 0, 0, hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
         return changed;
+    }
+
+    /** A slow link is slow from both ends. The node at fault is the one that finds nearly all its links slow. */
+    private boolean isLagging(long now) {
+        int recent = 0;
+        int slow = 0;
+        for (Heard last : heard.values()) {
+            if (isRecent(last, now)) {
+                recent++;
+                slow += last.roundTrip() > loop.settings.failureNanos() ? 1 : 0;
+            }
+        }
+        if (4 * slow <= 3 * recent) {
+            promptAt = now;
+        }
+        return now - promptAt > loop.settings.failureNanos();
     }
 
     /** A node's recent pulse, this node's own included, or null if it is silent. */

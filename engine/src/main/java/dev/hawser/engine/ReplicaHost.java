@@ -168,6 +168,12 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean prompt(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.lagging() && liveness.healthy(node);
+    }
+
+    @Override
     public boolean leads(int node, int shard) {
         Pulse pulse = liveness.of(node);
         return pulse != null && pulse.led().get(shard + 1);
