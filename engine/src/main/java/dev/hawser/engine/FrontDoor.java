@@ -55,7 +55,8 @@ final class FrontDoor {
             boolean level = !shards.liveness.peers(_ -> true).isEmpty() && !isBehindPeers();
             notCurrent = level ? null : "this node is still catching up on the directory";
         } else {
-            notCurrent = shards.all().getLast().refusal().message();
+            notCurrent = "node " + loop.self() + " serves none of its shards yet. For one, "
+                    + shards.all().getLast().refusal().message();
         }
     }
 
