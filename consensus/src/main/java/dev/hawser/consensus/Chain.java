@@ -87,6 +87,10 @@ public final class Chain {
         return committedIndex;
     }
 
+    long warm() {
+        return last.hash().a() + reign.leader + links.size();
+    }
+
     long lastIndex() {
         return lastIndex;
     }

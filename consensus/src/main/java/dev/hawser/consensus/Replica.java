@@ -452,6 +452,10 @@ public final class Replica {
                 && (!roster.joint() || roster.incoming().contains(host.self()) || leads());
     }
 
+    public long warm() {
+        return chain.warm() + tally.warm() + voice.nonce() + (role instanceof Follower f ? f.watch.warm() : 0);
+    }
+
     public int shard() {
         return shard;
     }

@@ -61,6 +61,10 @@ final class Tally {
         return next;
     }
 
+    long warm() {
+        return seats[0] + seats[seats.length / 2] + seats[seats.length - 1] + (quorum.isMajority(1) ? 1 : 0);
+    }
+
     Quorum quorum() {
         return quorum;
     }

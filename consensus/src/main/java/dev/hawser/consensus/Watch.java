@@ -53,6 +53,10 @@ final class Watch {
                 && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
 
+    long warm() {
+        return heardAt;
+    }
+
     void heardLeader() {
         heardAt = host.now();
         campaign = null;

@@ -193,6 +193,7 @@ public final class Engine {
             loop.post(() -> {
                 frameWaitNanos = Math.max(frameWaitNanos, loop.platform.nanos() - arrivedAt);
                 waitingFrameBytes.addAndGet(-bytes);
+                if (loop.self() % 2 == 0) shards.warm(passed);
                 passed.forEach(this::dispatch);
             });
             if (loop.settings.frugal()) {

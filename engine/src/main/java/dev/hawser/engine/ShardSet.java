@@ -5,6 +5,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Promise;
@@ -102,6 +104,30 @@ final class ShardSet {
     List<HostedShard> all() {
         return hosted;
     }
+
+    /**
+     * Reads what a frame's messages are about to need. Here the cache misses of different shards overlap, where the
+     * handling itself would wait for each in turn.
+     */
+    void warm(List<Verified> messages) {
+        long sum = 0;
+        for (Verified verified : messages) {
+            if (verified.message() instanceof Message.Append append) {
+                HostedShard shard = get(append.shard());
+                sum += shard == null ? 0 : shard.replica.warm() + loop.store.warm(append.shard());
+            }
+        }
+        for (Verified verified : messages) {
+            if (verified.message() instanceof Message.Append append) {
+                Run run = append.runs().getFirst();
+                Entry entry = run.first();
+                sum += entry.hash().a() + entry.header().previous().a() + run.seal().signer().rank() + entry.body().weight();
+            }
+        }
+        warmed = sum;
+    }
+
+    long warmed;
 
     @Nullable
     Rejection receive(Verified verified, Message.ForShard message) {

@@ -216,6 +216,12 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long warm(int shard) {
+        Replica r = catalog.replica(shard);
+        return r == null ? 0 : r.warm();
+    }
+
+    @Override
     public long synced() {
         return log.synced();
     }

@@ -81,6 +81,10 @@ final class Replica {
                 false, List.of()));
     }
 
+    long warm() {
+        return committed.hash().a() + tail.size();
+    }
+
     Image image() {
         return new Image(shard, incarnation, committed, committedAt, controlAt, promiseAt, lostData,
                 tail.isEmpty() ? List.of() : List.copyOf(tail.values()));

@@ -77,6 +77,8 @@ public interface Store extends AutoCloseable {
 
     Health health();
 
+    default long warm(int shard) { return 0; }
+
     /** What is wrong, for an operator; empty when the health is OK. */
     String trouble();
 
