@@ -18,10 +18,10 @@ is the same work at the speeds of the starting measurements, fully batched.
 | Hashing and decoding entries | 9% | 20 | 10 |
 | Encoding frames | 5% | 11 | 2 |
 | Looking up tenants and credentials | 5% | 11 | 1 |
-| The loop: consensus, acks, sealing | 19% | 42 | 5 |
+| The loop: consensus, acks, sealing | 18% | 40 | 5 |
 | The loop: copying to the log, and the index | 7% | 16 | 13 |
 | Log writer: writes and syncs | 10% | 22 | 5 |
-| The rest | 5% | 12 | |
+| The rest | 6% | 14 | |
 
 The floors of the loop, the lookups and the writer are estimates. About two fifths of the total is paid for each flush and
 not for each entry. Most of the rest is cache misses: with 4,096 replicas and 40,000 tenants, nearly every object that an
@@ -37,12 +37,15 @@ warm data. The loop was budgeted at 5 µs an entry and took 22.
 | A draft keeps its encoded bytes | followers built strings and events only to encode them again |
 | Merkle paths remember the last branch at each level | a flush's leaves arrive in order |
 | Calm replicas take turns at the timers | a tick over 4,096 replicas took milliseconds |
-| Acks are counted in one array; rarely used parts are made on demand | about 55 cold objects an entry became about 22 |
+| Acks are counted in one array; rarely used parts are made on demand | counted in the code, about 55 cold objects an entry became about 22 |
 | Transparent huge pages | fewer TLB misses, and a killed node closes its sockets sooner |
 
 Together, at 60,000 a second with reads, three runs each against `first-working`: p50 fell from 112–725 ms to 13–16 ms, and
 CPU from 251–387 to 211–228 µs. They were not measured one by one. The loop is still what limits capacity: it is 60 to
 90% busy at 60,000 to 80,000 a second.
+
+**Failed.** Reading all of a frame's replicas before handling any, so that their cache misses overlap (commit `89649ff`).
+In one run at 35,000 a second, the loops of the two nodes that did so were 52% busy and the other three 54%.
 
 ## How long to gather
 
