@@ -45,3 +45,21 @@ a place in the window, so the pace follows the machines and needs no estimate of
 
 **Considered, not built.** Timers scaled by a measured round trip on the data lane. One slow or lying peer would then
 set every node's timers, and the window made it unnecessary.
+
+## Leadership kept returning to a slow node
+
+**How we knew.** `torture --scenario moves --seed 1` delays everything that two of 15 nodes hear by 2 s, while 300 shards
+move and all keys rotate. The moves took 147 s, the rotation did not finish, one shard stalled for 20 s, and clients saw
+2,358 errors. No promise was broken.
+
+**Cause.** Pulses from a late node still arrive at the usual pace, so it looked healthy, and leaders handed it the shards
+that prefer it. It heard of each hand-over after the others had given up on it and elected someone else, who then handed
+over again. We had foreseen this loop for partial partitions and accepted it as rare.
+
+**Options.** Call a slow link unhealthy: then a cluster whose links are all slow elects nobody, and a slow follower is never
+caught up. Back off each shard's hand-overs: the slow node still leads the shards that it has. We chose to measure round
+trips with the pulses. A node that finds more than three quarters of its links slow says so, gives up its shards if a
+majority is better placed, and stands last.
+
+**After.** The same scenario and seed: moves in 9.5 s, rotation in 17.1 s, no client error, longest stall 2.1 s (1.5 s with
+no fault, on a machine at load average 59).

@@ -13,7 +13,9 @@ import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +26,7 @@ import java.util.random.RandomGenerator;
 final class DirectoryDesk {
     private static final int MAX_WAITING_REPORTS = 256;
     private static final int MAX_REPORT_BYTES = 4096;
+    private static final int REPORTS_PER_PEER_PER_SECOND = 1024;
     /** Keeps a run below the weight at which followers refuse it. */
     private static final int MAX_BATCH_BYTES = 3 << 20;
 
@@ -35,6 +38,7 @@ final class DirectoryDesk {
     private final DirectorySync sync;
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
+    private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
     private boolean publishing;
     private long reportsDueAt;
 
@@ -50,8 +54,19 @@ final class DirectoryDesk {
         relay(new Message.Report(Pulse.UNREACHABLE_HOPS, record));
     }
 
+    /** Checking a report costs the leader's loop up to a few signatures, so each peer gets a ration. */
+    void onReport(int from, Message.Report report) {
+        if (reportsThisSecond.merge(from, 1, Integer::sum) <= REPORTS_PER_PEER_PER_SECOND) {
+            relay(report);
+        }
+    }
+
+    void eachSecond() {
+        reportsThisSecond.clear();
+    }
+
     /** Reports may be lost on the way: each sender repeats its own until the directory shows it. */
-    void relay(Message.Report report) {
+    private void relay(Message.Report report) {
         if (report.record().length > MAX_REPORT_BYTES) {
             return;
         }

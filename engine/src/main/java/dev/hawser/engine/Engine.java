@@ -169,6 +169,7 @@ public final class Engine {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
             shards.eachSecond();
+            desk.eachSecond();
             lookout.eachSecond();
         }
     }
@@ -230,7 +231,7 @@ public final class Engine {
                 return sync.accept(deltas.deltas());
             }
             case Message.Pull pull -> sync.onPull(from, pull.after());
-            case Message.Report report -> desk.relay(report);
+            case Message.Report report -> desk.onReport(from, report);
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
         }
         return null;
