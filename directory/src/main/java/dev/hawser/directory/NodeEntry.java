@@ -30,6 +30,11 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
         return issued == null ? keyFloor : Math.max(keyFloor, issued.enrolment().rank());
     }
 
+    /** An epoch above all of this node's so far, so that a key with it is not retired whichever authority enrols it. */
+    public int nextEpoch(long rankInUse) {
+        return Math.max(KeyRank.epoch(keyFloor), Math.max(KeyRank.epoch(newestRank()), KeyRank.epoch(rankInUse))) + 1;
+    }
+
     NodeEntry withState(NodeState changed, long index) {
         return changed == NodeState.REMOVED
                 ? new NodeEntry(spec, changed, index, KeyRank.NONE_VALID, null)

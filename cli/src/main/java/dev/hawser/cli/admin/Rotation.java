@@ -1,6 +1,5 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.api.KeyRank;
 import dev.hawser.cli.Terminal;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.IssuedKey;
@@ -49,8 +48,8 @@ final class Rotation {
 
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
     static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys) {
-        int epoch = KeyRank.epoch(Math.max(node.newestRank(), rankInUse)) + 1;
-        return authority.issue(admin.cluster(), node.id(), epoch, keys, Authority.hostsOf(node.spec()));
+        return authority.issue(admin.cluster(), node.id(), node.nextEpoch(rankInUse), keys,
+                Authority.hostsOf(node.spec()));
     }
 
     /** Orders a new key for each of the nodes that answers. The others stay among those that remain. */

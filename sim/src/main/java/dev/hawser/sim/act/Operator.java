@@ -149,8 +149,8 @@ public final class Operator {
     }
 
     private Signer nextSigner(int node, int authority) {
-        long newest = Math.max(topology().node(node).newestRank(), world.machine(node).signer().enrolment().rank());
-        return world.keys.signer(node, KeyRank.of(authority, KeyRank.epoch(newest) + 1));
+        int epoch = topology().node(node).nextEpoch(world.machine(node).signer().enrolment().rank());
+        return world.keys.signer(node, KeyRank.of(authority, epoch));
     }
 
     private int authority() {
