@@ -12,5 +12,6 @@ def normal: .appends_missed + .reads_missed == 0 and .append_p99_ms <= 25 and .r
   "unknown \($base.unknown + $extra.unknown)",
   "elections \($base.elections)",
   "lag \($extra.generator_lag_ms | round)",
-  (if $over + $recovery < ($base.timeline | length) then "normal after \($recovery) s" else "NOT normal at the end" end)
+  (if $over + $recovery < ($base.timeline | length) then "normal after \($recovery) s" else "NOT normal at the end" end),
+  "p99 by second since \($base.timeline[$over:] | map(.append_p99_ms | round) | join(","))"
 ] | join(" ")
