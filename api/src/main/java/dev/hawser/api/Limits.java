@@ -13,6 +13,11 @@ public final class Limits {
     public static final int PAGE_BYTES = 1 << 20;
     public static final int TENANT_SHARDS = 256;
 
+    /** Feeds leave out streams whose names start with this, so they take nothing but saved positions. */
+    public static final String RESERVED_PREFIX = "$hawser/";
+    public static final String POSITION_PREFIX = RESERVED_PREFIX + "position/";
+    public static final String POSITION_TYPE = "PositionSaved";
+
     private Limits() {}
 
     /** Returns why the append is refused, or null if it is within every limit. */
@@ -38,6 +43,9 @@ public final class Limits {
         if (problem == null && events.size() > 1 && events.stream().map(Event::id).distinct().count() < events.size()) {
             problem = "two events of this append have the same id";
         }
+        if (problem == null && append.stream().startsWith(RESERVED_PREFIX) && !savesPosition(append)) {
+            problem = "stream names that start with " + RESERVED_PREFIX + " are reserved; choose another name";
+        }
         if (problem != null) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
         }
@@ -45,6 +53,12 @@ public final class Limits {
                 ? null
                 : Reply.Failure.of(ErrorCode.TOO_LARGE,
                         "an append holds at most " + APPEND_BYTES + " bytes of data, and this one has " + bytes);
+    }
+
+    private static boolean savesPosition(Request.Append append) {
+        Event event = append.events().get(0);
+        return append.stream().startsWith(POSITION_PREFIX) && append.events().size() == 1
+                && event.type().equals(POSITION_TYPE) && !event.json();
     }
 
     /** Returns what is wrong with a name or id, or null. */

@@ -99,7 +99,7 @@ public final class ReadCommand extends HawserCommand {
         String name = position;
         String start = name == null ? cursor : positions.load(name).cursor();
         // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
-        List<StoredEvent> nearest = client.read(tenant, stream == null ? Positions.RESERVED_PREFIX : stream,
+        List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
                 ReadOptions.backward().withFrom(Math.max(1, from)).withLimit(1).withToken(token)).events();
         if (start == null && stream != null && !nearest.isEmpty()) {
             start = feeds.cursorAtAppend(nearest.getFirst());

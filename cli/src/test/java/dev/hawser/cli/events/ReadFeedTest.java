@@ -1,9 +1,11 @@
 package dev.hawser.cli.events;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.Json;
@@ -13,6 +15,7 @@ import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.cluster.ScratchCluster;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,6 +69,19 @@ class ReadFeedTest {
 
         assertTrue(hawser(1, "read", "acme", "a", "--position", "p").contains("another feed"));
         assertTrue(hawser(2, "read", "acme", "--from", "2").contains("--cursor"));
+    }
+
+    @Test
+    void anEventThatNoFeedWouldShowIsRefused() {
+        hawser(0, "tenant", "create", "hidden");
+        for (String stream : List.of("$hawser/x", "$hawser/position/p")) {
+            assertEquals(ErrorCode.BAD_REQUEST,
+                    assertThrows(HawserException.class, () -> client.append("hidden", stream, List.of(event(1))))
+                            .code());
+            assertTrue(hawser(1, "append", "hidden", stream, "--format", "binary").contains("reserved"));
+        }
+        client.append("hidden", "$hawser", List.of(event(2)));
+        assertEquals("2", hawser(0, "read", "hidden", "--raw", "--position", "p"));
     }
 
     @Test

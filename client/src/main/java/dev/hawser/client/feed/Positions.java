@@ -19,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  * at. Any feed's cursor may be saved, the all-tenants feed's too. Saving takes a credential that may write.
  */
 public final class Positions {
-    /** Feeds leave out streams whose names start with this, or saving a position would itself be news. */
-    public static final String RESERVED_PREFIX = "$hawser/";
-    private static final String STREAM_PREFIX = RESERVED_PREFIX + "position/";
-    public static final int NAME_BYTES = Limits.NAME_BYTES - STREAM_PREFIX.length();
+    public static final int NAME_BYTES = Limits.NAME_BYTES - Limits.POSITION_PREFIX.length();
 
     /**
      * What a name holds.
@@ -40,10 +37,6 @@ public final class Positions {
         this.sender = sender;
         this.key = key;
         this.tenant = tenant;
-    }
-
-    public static boolean isReserved(String stream) {
-        return stream.startsWith(RESERVED_PREFIX);
     }
 
     public Saved load(String name) {
@@ -78,7 +71,7 @@ public final class Positions {
             throw HawserException
                     .of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "this is not a cursor that a feed returned"));
         }
-        Event event = Event.binary(UUID.randomUUID().toString(), "PositionSaved",
+        Event event = Event.binary(UUID.randomUUID().toString(), Limits.POSITION_TYPE,
                 cursor.getBytes(StandardCharsets.US_ASCII));
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version()));
@@ -91,6 +84,6 @@ public final class Positions {
         if (problem != null) {
             throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_REQUEST, problem));
         }
-        return STREAM_PREFIX + name;
+        return Limits.POSITION_PREFIX + name;
     }
 }

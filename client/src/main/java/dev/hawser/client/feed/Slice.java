@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.List;
  * @param end the place after the whole page, which may lie past other tenants' entries
  */
 record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more) {
-    /** Drops what the reader at {@code from} has seen, and the streams that feeds leave out. */
+    /** Drops what the reader at {@code from} has seen, and saved positions, or saving one would itself be news. */
     static Slice of(Cursor.Place from, Reply.FeedPage page) {
         List<StoredEvent> all = page.events();
         List<StoredEvent> events = new ArrayList<>(all.size());
@@ -22,7 +23,7 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place e
             StoredEvent event = all.get(i);
             rank = i > 0 && all.get(i - 1).index() == event.index() ? rank + 1 : 1;
             boolean seen = event.index() == from.after() + 1 && rank <= from.skip();
-            if (!seen && !Positions.isReserved(event.stream())) {
+            if (!seen && !event.stream().startsWith(Limits.RESERVED_PREFIX)) {
                 boolean endsEntry = i + 1 == all.size() || all.get(i + 1).index() != event.index();
                 events.add(event);
                 places.add(endsEntry

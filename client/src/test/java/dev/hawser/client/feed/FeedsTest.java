@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
@@ -152,7 +153,7 @@ class FeedsTest {
         FakeShards shards = new FakeShards(1);
         shards.append("acme", "a", 2);
         shards.append("acme", "b", 1);
-        shards.append("acme", Positions.RESERVED_PREFIX + "position/p", 1);
+        shards.append("acme", Limits.POSITION_PREFIX + "p", 1);
         shards.append("other", "a", 1);
         List<StoredEvent> second = shards.append("acme", "a", 1);
         Feeds feeds = shards.feeds("c");

@@ -3,7 +3,6 @@ package dev.hawser.node.http;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.client.feed.Positions;
 import dev.hawser.node.proofs.ProofCalls;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,9 +20,6 @@ final class StreamEndpoints {
         AppendBody body = AppendBody.parse(call.body());
         Request.Append append = new Request.Append(key, call.tenant(), call.name("stream name", 4),
                 body.expectedVersion(), body.events());
-        if (Positions.isReserved(append.stream())) {
-            throw Problem.badRequest("stream names that start with " + Positions.RESERVED_PREFIX + " are reserved");
-        }
         Reply.Failure refusal = Limits.check(append);
         if (refusal != null) {
             throw Problem.of(refusal);
