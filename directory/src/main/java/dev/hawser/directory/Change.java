@@ -47,6 +47,9 @@ public sealed interface Change {
     /** Orders a shard's next generation, if its newest is still {@code replaces}. */
     record Place(int shard, int replaces, List<Integer> voters) implements Change {}
 
+    /** Changes nothing: it puts on the audit list what an operator did straight at a node. */
+    record Remark(String text) implements Change {}
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
@@ -63,6 +66,7 @@ public sealed interface Change {
             case PublishAuthority c -> c.authority().write(out.u8(10));
             case RetireAuthorities c -> out.u8(11).number(c.floor());
             case Place c -> Shards.write(c.shard(), out.u8(12)).number(c.replaces()).numbers(c.voters());
+            case Remark c -> out.u8(13).string(c.text());
         }
     }
 
@@ -81,6 +85,7 @@ public sealed interface Change {
             case 10 -> new PublishAuthority(AuthorityKey.read(in));
             case 11 -> new RetireAuthorities(in.smallNumber());
             case 12 -> new Place(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
+            case 13 -> new Remark(in.string());
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -103,6 +108,7 @@ public sealed interface Change {
             case RetireAuthorities c -> "retire the authorities before " + c.floor();
             case Place c -> "place " + (c.shard() == Shards.DIRECTORY ? "the directory" : "shard " + c.shard())
                     + " on " + c.voters();
+            case Remark c -> c.text();
         };
     }
 }

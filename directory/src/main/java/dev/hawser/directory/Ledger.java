@@ -117,6 +117,9 @@ final class Ledger {
                     case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);
                     case Change.RetireAuthorities c -> placed.retireAuthorities(c.floor(), authority);
                     case Change.Place c -> placed.place(c);
+                    case Change.Remark _ -> {
+                        // The order's outcome is its whole effect.
+                    }
                 }
             }
         } catch (OrderRefusedException refusal) {

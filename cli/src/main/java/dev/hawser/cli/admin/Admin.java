@@ -50,6 +50,7 @@ public final class Admin implements AutoCloseable {
     /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
     private static final int TENANTS_PER_ORDER = 1000;
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration REMARK_PATIENCE = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Profile profile;
@@ -133,13 +134,27 @@ public final class Admin implements AutoCloseable {
     }
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
-        Authority authority = authority();
-        Order order = new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
-        Outcome outcome = submit(order.sign(cluster(), authority.epoch(), authority.signingKey()));
+        Outcome outcome = submit(sign(changes));
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
         }
         return outcome;
+    }
+
+    /** Tries briefly to put on the audit list what was done without the directory, which may still be down. */
+    boolean remark(String action) {
+        try {
+            new AdminClient(client.withTimeout(REMARK_PATIENCE)).order(sign(List.of(new Change.Remark(action))));
+            return true;
+        } catch (HawserException unconfirmed) {
+            return false;
+        }
+    }
+
+    private byte[] sign(List<? extends Change> changes) {
+        Authority authority = authority();
+        return new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes))
+                .sign(cluster(), authority.epoch(), authority.signingKey());
     }
 
     private Outcome submit(byte[] record) throws InterruptedException {
@@ -238,7 +253,7 @@ public final class Admin implements AutoCloseable {
         }
     }
 
-    private static String actor() {
+    static String actor() {
         return Objects.requireNonNullElse(System.getenv("HAWSER_ACTOR"), System.getProperty("user.name", "unknown"));
     }
 

@@ -65,6 +65,12 @@ abstract class AdminCommand extends HawserCommand {
                 + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")");
     }
 
+    /** Says where an action is recorded that the audit list did not take. */
+    final void noteUnlisted() {
+        terminal().note("hawser: the directory takes no orders yet, so `hawser audit` may not list this;"
+                + " the node's own log does");
+    }
+
     /** Prints one of many results. */
     final void printRow(Object value, String text) {
         terminal().printBuffered(json() ? Json.write(value) : Terminal.printable(text));

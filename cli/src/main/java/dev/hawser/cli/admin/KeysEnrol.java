@@ -41,9 +41,14 @@ public final class KeysEnrol extends AdminCommand {
             long rankInUse = report == null ? 0 : report.keyRank();
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
             IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next);
-            client.call(node, "install-keys", issued.encode());
             int epoch = KeyRank.epoch(issued.rank());
+            String action = "enrol node " + node + " with key " + epoch;
+            new AdminClient(client).announce(node, Admin.actor(), action);
+            client.call(node, "install-keys", issued.encode());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
+            if (!admin.remark(action)) {
+                noteUnlisted();
+            }
         }
     }
 }

@@ -4,11 +4,14 @@ import dev.hawser.cli.CliException;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.NodeStatus;
+import dev.hawser.node.admin.ShardStatus;
 import dev.hawser.node.pki.Authority;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,7 +32,9 @@ public final class NodeVouch extends AdminCommand {
         ClusterStatus status = admin.status();
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
+        String action = acceptLoss ? "accept the loss on " : "vouch for ";
         for (NodeStatus report : reports) {
+            admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());
             admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
                     report.boot(), acceptLoss));
             int replicas = count(report, acceptLoss ? Standing.BLANK : Standing.UNSURE);
@@ -37,6 +42,14 @@ public final class NodeVouch extends AdminCommand {
                     (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
                             + report.node() + ", for " + Names.count(replicas, "replica") + ".");
         }
+        if (!mayServe(status.shard(Shards.DIRECTORY)) || !admin.remark(action + Names.nodes(new TreeSet<>(nodes)))) {
+            noteUnlisted();
+        }
+    }
+
+    /** An operator who vouches for one node at a time should not wait for a directory that cannot be back yet. */
+    private boolean mayServe(ShardStatus directory) {
+        return acceptLoss || directory.electorates().stream().allMatch(voters -> voters.stream().filter(node -> nodes.contains(node) || directory.isSure(node)).count() > voters.size() / 2);
     }
 
     private NodeStatus report(ClusterStatus status, int node) {

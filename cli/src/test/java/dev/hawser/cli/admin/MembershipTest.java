@@ -87,8 +87,11 @@ class MembershipTest {
             cluster.start(1, 2, 3, 4);
             cluster.awaitSaying("no answer from node 5");
             cluster.refused("status --check", "`hawser node vouch 1 2 3 4`");
+            assertTrue(cluster.ok("node vouch 1").err().contains("the node's own log"));
             cluster.ok("node vouch 1 2 3 4");
             cluster.awaitAtRest();
+            cluster.ok("node vouch 2");
+            assertTrue(cluster.ok("audit").out().contains(Admin.actor() + ": vouch for node 2"));
         }
     }
 

@@ -28,6 +28,7 @@ public final class AdminClient {
     static final String GENESIS = "genesis";
     static final String ORDER = "order";
     static final String VOUCH = "vouch";
+    static final String ANNOUNCE = "announce";
     static final String TENANTS = "tenants";
     static final String CREDENTIALS = "credentials";
     static final String AUDIT = "audit";
@@ -109,6 +110,11 @@ public final class AdminClient {
     /** Submits a signed order to the directory's leader. It is safe to repeat. */
     public Outcome order(byte[] record) {
         return WireReader.whole(client.call(0, ORDER, record), Outcome::read);
+    }
+
+    /** Writes to a node's log who is about to do what to it. */
+    public void announce(int node, String actor, String action) {
+        client.call(node, ANNOUNCE, new WireWriter().string(actor).string(action).toBytes());
     }
 
     public void vouch(Vouch vouch) {

@@ -54,6 +54,7 @@ public final class AdminOperations {
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
+        operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANTS,
                 operations.onceCurrent((_, call) -> page(call, admin.directory.tenants()
                         .map(tenant -> new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond())),
@@ -111,6 +112,11 @@ public final class AdminOperations {
         return outcome == null
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
                 : result(outcome::write);
+    }
+
+    private Reply announce(byte[] body) {
+        node.alarms().log(WireReader.whole(body, in -> "operator " + in.string() + " asks to " + in.string()));
+        return new Reply.Result(new byte[0]);
     }
 
     private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {
