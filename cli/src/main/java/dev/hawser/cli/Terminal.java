@@ -38,15 +38,15 @@ public final class Terminal {
 
     /** Makes users' text safe to show: control characters cannot start a new line or drive the terminal. */
     public static String printable(String text) {
-        StringBuilder safe = new StringBuilder(text.length());
-        text.codePoints().forEach(point -> {
-            if (Character.isISOControl(point)) {
-                safe.append("\\u%04x".formatted(point));
-            } else {
-                safe.appendCodePoint(point);
+        StringBuilder safe = new StringBuilder();
+        int copied = 0;
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isISOControl(text.charAt(i))) {
+                safe.append(text, copied, i).append("\\u%04x".formatted((int) text.charAt(i)));
+                copied = i + 1;
             }
-        });
-        return safe.toString();
+        }
+        return copied == 0 ? text : safe.append(text, copied, text.length()).toString();
     }
 
     public InputStream in() {

@@ -46,18 +46,16 @@ final class FeedPrinter {
     void printExisting(@Nullable String cursor) {
         FeedBatch page = feeds.page(scope, cursor, pageSize());
         write(format == Format.JSON ? "{\"events\":[" : "");
-        for (String separator = "";;) {
+        for (boolean first = true;;) {
             left -= page.events().size();
             CompletableFuture<FeedBatch> ahead = page.more() && left > 0
                     ? feeds.pageAsync(scope, page.cursor(), pageSize())
                     : null;
-            for (StoredEvent event : page.events()) {
-                if (format == Format.JSON) {
-                    write(separator + EventText.json(event, true));
-                    separator = ",";
-                } else {
-                    print(event);
-                }
+            // Checking and escaping the data takes longer than fetching it.
+            for (byte[] text : page.events().parallelStream().map(this::render).toList()) {
+                write(format == Format.JSON && !first ? "," : "");
+                terminal.write(text);
+                first = false;
             }
             printedThrough(page.cursor(), ahead == null);
             if (ahead == null) {
@@ -97,16 +95,16 @@ final class FeedPrinter {
             write("{\"cursor\":\"" + batch.cursorAfter(position) + "\"," + EventText.json(event, true).substring(1)
                     + "\n");
         } else {
-            print(event);
+            terminal.write(render(event));
         }
     }
 
-    private void print(StoredEvent event) {
-        if (format == Format.RAW) {
-            terminal.write(event.event().data());
-        } else {
-            terminal.printBuffered(EventText.plain(event, scope.stream() == null));
-        }
+    private byte[] render(StoredEvent event) {
+        return switch (format) {
+            case RAW -> event.event().data();
+            case JSON -> EventText.json(event, true).getBytes(StandardCharsets.UTF_8);
+            case PLAIN -> (EventText.plain(event, scope.stream() == null) + "\n").getBytes(StandardCharsets.UTF_8);
+        };
     }
 
     /** A position is saved only after the events before it have left this process. */

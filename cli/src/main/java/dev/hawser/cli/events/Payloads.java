@@ -5,9 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Tells text and JSON from other bytes. */
@@ -18,11 +17,9 @@ final class Payloads {
 
     /** Null unless the bytes are UTF-8. */
     static @Nullable String text(byte[] data) {
-        try {
-            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(data)).toString();
-        } catch (CharacterCodingException e) {
-            return null;
-        }
+        String text = new String(data, StandardCharsets.UTF_8);
+        // Bad bytes decode as U+FFFD, which then encodes as other bytes.
+        return text.indexOf('\uFFFD') < 0 || Arrays.equals(data, text.getBytes(StandardCharsets.UTF_8)) ? text : null;
     }
 
     /** Why the text is not exactly one JSON value, or null if it is. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +25,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Read a stream, or a tenant's whole feed. Without a token, the read sees every append acknowledged before it.")
 public final class ReadCommand extends HawserCommand {
+    private static final int PAGES_AHEAD = 12;
+
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
 
@@ -94,7 +97,7 @@ public final class ReadCommand extends HawserCommand {
     }
 
     private void readFeed(HawserClient client) {
-        Feeds feeds = Feeds.of(client);
+        Feeds feeds = feeds(client);
         Positions positions = feeds.positions(tenant);
         String name = position;
         String start = name == null ? cursor : positions.load(name).cursor();
@@ -112,6 +115,15 @@ public final class ReadCommand extends HawserCommand {
         } else {
             printer.printExisting(start);
         }
+    }
+
+    /** One shard gives one page at a time, so a long read of a few shards needs help to keep the nodes busy. */
+    private Feeds feeds(HawserClient client) {
+        int depth = PAGES_AHEAD / (stream == null ? client.locate(tenant).width() : 1);
+        return depth < 2 || limit < (long) PAGES_AHEAD * Limits.PAGE_EVENTS
+                ? Feeds.of(client)
+                : new Feeds(new ReadAhead(client::send, depth), client.key(), client.cluster(),
+                        ForkJoinPool.commonPool());
     }
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
@@ -137,7 +149,7 @@ public final class ReadCommand extends HawserCommand {
             page = ahead.join();
         }
         if (json()) {
-            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"token\":\""
+            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head() + ",\"token\":\""
                     + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
         }
     }

@@ -72,6 +72,23 @@ class ReadFeedTest {
     }
 
     @Test
+    void aLongFeedComesWholeInEveryFormat() throws IOException {
+        hawser(0, "tenant", "create", "long", "--shards", "2");
+        for (int i = 0; i < 40; i++) {
+            client.append("long", "s" + i % 8, Stream.generate(() -> event(7)).limit(10 + 13 * i).toList());
+        }
+        client.append("long", "odd", List.of(Events.json("", "\"\uFFFD\""), Events.binary("", new byte[]{-1})));
+        int count = 40 * 10 + 13 * 780 + 2;
+        JsonNode events = Json.MAPPER.readTree(hawser(0, "read", "long", "--json")).get("events");
+        Map<String, Integer> versions = new HashMap<>();
+        events.forEach(event -> assertEquals(versions.merge(event.get("stream").asText(), 1, Integer::sum),
+                event.get("version").asInt()));
+        assertEquals(count, events.size());
+        assertEquals(List.of("/w=="), events.findValuesAsText("data_base64"));
+        assertEquals(count, hawser(0, "read", "long", "--follow", "--limit", "" + count).lines().count());
+    }
+
+    @Test
     void anEventThatNoFeedWouldShowIsRefused() {
         hawser(0, "tenant", "create", "hidden");
         for (String stream : List.of("$hawser/x", "$hawser/position/p")) {
