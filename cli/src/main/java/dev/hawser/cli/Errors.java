@@ -1,6 +1,8 @@
 package dev.hawser.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.VersionConflictException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -9,10 +11,12 @@ import java.nio.file.NotDirectoryException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** Turns whatever ended a command into one line on standard error and an exit code. */
 final class Errors {
-    record Problem(String code, String error) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Problem(String code, String error, @Nullable Long currentVersion) {}
 
     private Errors() {}
 
@@ -24,7 +28,8 @@ final class Errors {
         terminal.flushQuietly();
         String message = Objects.requireNonNullElse(problem.getMessage(), "");
         terminal.note(json
-                ? Json.write(new Problem(problem.code(), message))
+                ? Json.write(new Problem(problem.code(), message,
+ thrown instanceof VersionConflictException conflict ? conflict.currentVersion() : null))
                 : "hawser: " + Terminal.printable(message));
         if (System.getenv("HAWSER_DEBUG") != null) {
             thrown.printStackTrace(terminal.err());

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -39,18 +40,36 @@ public final class Main {
         return run(new Terminal(in, out, err, false), args);
     }
 
-    private static int run(Terminal terminal, String[] args) {
-        boolean json = List.of(args).contains("--json");
-        CommandLine root = tree(terminal, List.of(args))
+    private static int run(Terminal terminal, String[] typed) {
+        List<String> args = commandFirst(List.of(typed));
+        boolean json = args.contains("--json");
+        CommandLine root = tree(terminal, args)
                 .setOut(new PrintWriter(terminal.out(), false, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
                 .setExpandAtFiles(false) // A tenant or stream may be named "@something".
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((problem, _) -> Errors.report(badUsage(problem), terminal, json))
                 .setExecutionExceptionHandler((problem, _, _) -> Errors.report(problem, terminal, json));
-        int exitCode = root.execute(args);
+        int exitCode = root.execute(args.toArray(String[]::new));
         root.getOut().flush();
         return exitCode;
+    }
+
+    /** People also put the common options, or the word "help", before the command. */
+    private static List<String> commandFirst(List<String> args) {
+        int start = 0;
+        while (start < args.size() && args.get(start).matches("(?s)help|--json|--profile(=.*)?")) {
+            start += args.get(start).equals("--profile") ? 2 : 1;
+        }
+        if (start == 0 || start > args.size()) {
+            return args;
+        }
+        List<String> rest = new ArrayList<>(args.subList(start, args.size()));
+        int words = Commands.all().stream().map(Commands.Route::words)
+                .filter(route -> Collections.indexOfSubList(rest, route) == 0).mapToInt(List::size).max()
+                .orElse(rest.size());
+        rest.addAll(words, args.getFirst().equals("help") ? List.of("--help") : args.subList(0, start));
+        return rest;
     }
 
     /** Builds only the command that is asked for, if there is one: reflecting over all of them slows every start. */
@@ -91,6 +110,7 @@ public final class Main {
     private static CliException badUsage(ParameterException problem) {
         CommandLine command = problem.getCommandLine();
         String message = Objects.requireNonNullElse(problem.getMessage(), "bad usage");
+        message = message.replaceFirst("is not (an int|a long)$", "is not a whole number");
         if (problem instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()) {
             message += "; did you mean " + unmatched.getSuggestions().getFirst() + "?";
         } else if (!command.getSubcommands().isEmpty()) {

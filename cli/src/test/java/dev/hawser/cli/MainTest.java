@@ -35,6 +35,16 @@ class MainTest {
         }
     }
 
+    @Test
+    void helpAndJsonMayComeBeforeTheCommand() throws IOException {
+        for (String command : List.of("", " tenant", " tenant create")) {
+            assertEquals(0, run("help" + command));
+            assertTrue(out.toString(StandardCharsets.UTF_8).startsWith("Usage: hawser" + command + " ["));
+        }
+        assertEquals(1, run("--json cluster down --dir no-such-folder"));
+        assertEquals("failed", Json.MAPPER.readTree(err.toByteArray()).get("code").asText());
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             2 | apend t s                                 | did you mean
@@ -48,6 +58,9 @@ class MainTest {
             2 | cluster up --dir unused --base-port 65530 | --base-port must be from 1 to 65521
             2 | receipt t s                               | VERSION
             2 | verify --trust x                          | name either a FILE
+            2 | tenant quota t 1MB                        | is not a whole number
+            2 | --profile                                 | --profile
+            1 | --profile no-such-file tenant list        | no such file
             1 | read t s --profile no-such-file           | no such file
             1 | cluster down --dir no-such-folder         | holds no local cluster
             """)

@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -237,7 +238,13 @@ final class Link implements NodeConnection.Listener {
         if (failure instanceof ClosedChannelException) {
             return "it closed the connection";
         }
-        return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+        if (failure instanceof TooLongFrameException) {
+            return "that is not a Hawser client port; a profile's seeds are the nodes' client addresses, not their HTTPS ones";
+        }
+        // Netty wraps the system's words in the call's name, its error number and the address again.
+        return failure.getMessage() == null
+                ? failure.getClass().getSimpleName()
+                : failure.getMessage().replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ([^:]+).*", "$1");
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class Operations {
     public void registerForAdmins(String name, Handler handler) {
         registerBlocking(name, (credential, call) -> credential.admin()
                 ? handler.call(credential, call)
-                : Reply.Failure.of(ErrorCode.FORBIDDEN, name + " needs the admin credential"));
+                : Reply.Failure.of(ErrorCode.FORBIDDEN, "this needs an admin credential, such as the one in admin.profile"));
     }
 
     /**

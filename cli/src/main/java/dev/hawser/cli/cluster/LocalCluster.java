@@ -13,6 +13,7 @@ import dev.hawser.directory.NodeSpec;
 import dev.hawser.node.Bundle;
 import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.NodeConfig;
+import dev.hawser.node.admin.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -131,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
 
     public LocalNode node(int id) {
         return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow(() -> CliException
-                .failed("there is no node " + id + " in " + dir + "; the last is " + nodes.getLast().id()));
+                .failed("there is no node " + id + " in " + dir + "; it has " + Names.nodes(nodes.stream().map(LocalNode::id).toList())));
     }
 
     public Genesis genesis() throws IOException {

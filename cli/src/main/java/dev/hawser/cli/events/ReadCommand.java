@@ -1,11 +1,13 @@
 package dev.hawser.cli.events;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
@@ -109,11 +111,22 @@ public final class ReadCommand extends HawserCommand {
         }
         FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(tenant, stream),
                 raw ? FeedPrinter.Format.RAW : json() ? FeedPrinter.Format.JSON : FeedPrinter.Format.PLAIN, limit,
-                name == null ? _ -> {} : reached -> positions.save(name, reached));
+                name == null ? _ -> {} : reached -> save(positions, name, reached));
         if (follow) {
             printer.follow(start, from);
         } else {
             printer.printExisting(start);
+        }
+    }
+
+    private static void save(Positions positions, String name, String cursor) {
+        try {
+            positions.save(name, cursor);
+        } catch (HawserException refusal) {
+            throw refusal.code() != ErrorCode.FORBIDDEN
+                    ? refusal
+                    : CliException.of(ErrorCode.FORBIDDEN, "the position was not saved, because this credential may"
+                            + " only read; use one that may write, or keep the --cursor yourself");
         }
     }
 

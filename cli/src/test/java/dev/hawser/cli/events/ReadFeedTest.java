@@ -20,6 +20,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code read} as a feed, against node processes. */
 @Timeout(180)
@@ -89,6 +92,24 @@ class ReadFeedTest {
     }
 
     @Test
+    void refusalsSayWhatAScriptOrAPersonNeeds(@TempDir Path dir) throws IOException {
+        hawser(0, "tenant", "create", "slips");
+        client.append("slips", "s", List.of(event(1)));
+        assertEquals(1, Json.MAPPER.readTree(hawser(0, "read", "slips", "s", "--json")).get("head").asInt());
+        assertEquals(1, Json.MAPPER.readTree(hawser(1, "append", "slips", "s", "--format", "binary", "--expect", "0", "--json"))
+                .get("current_version").asInt());
+
+        Path reader = dir.resolve("reader.profile");
+        hawser(0, "credential", "create", "slips", "--read", "--out", reader.toString());
+        assertTrue(as(reader, 1, "read", "slips", "--position", "p").contains("may only read"));
+        assertTrue(as(reader, 1, "status").contains("admin.profile"));
+
+        String https = scratch.cluster().node(1).http().substring("https://".length());
+        Files.writeString(reader, Files.readString(reader).replaceFirst("(?m)^seeds = .*", "seeds = " + https));
+        assertTrue(as(reader, 1, "read", "slips", "--timeout", "5").contains("not a Hawser client port"));
+    }
+
+    @Test
     void anEventThatNoFeedWouldShowIsRefused() {
         hawser(0, "tenant", "create", "hidden");
         for (String stream : List.of("$hawser/x", "$hawser/position/p")) {
@@ -132,10 +153,14 @@ class ReadFeedTest {
 
     /** Returns standard output if the command succeeds, and standard error if not. */
     private static String hawser(int exitCode, String... args) {
+        return as(scratch.cluster().adminProfile(), exitCode, args);
+    }
+
+    private static String as(Path profile, int exitCode, String... args) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         ByteArrayOutputStream err = new ByteArrayOutputStream();
         int code = Main.run(InputStream.nullInputStream(), out, err,
-                Stream.concat(Stream.of(args), Stream.of("--profile", scratch.cluster().adminProfile().toString()))
+                Stream.concat(Stream.of(args), Stream.of("--profile", profile.toString()))
                         .toArray(String[]::new));
         assertEquals(exitCode, code, err.toString(StandardCharsets.UTF_8));
         return (code == 0 ? out : err).toString(StandardCharsets.UTF_8);
