@@ -29,7 +29,7 @@ final class Errors {
         String message = Objects.requireNonNullElse(problem.getMessage(), "");
         terminal.note(json
                 ? Json.write(new Problem(problem.code(), message,
- thrown instanceof VersionConflictException conflict ? conflict.currentVersion() : null))
+                        thrown instanceof VersionConflictException conflict ? conflict.currentVersion() : null))
                 : "hawser: " + Terminal.printable(message));
         if (System.getenv("HAWSER_DEBUG") != null) {
             thrown.printStackTrace(terminal.err());

@@ -54,7 +54,8 @@ public final class Operations {
     public void registerForAdmins(String name, Handler handler) {
         registerBlocking(name, (credential, call) -> credential.admin()
                 ? handler.call(credential, call)
-                : Reply.Failure.of(ErrorCode.FORBIDDEN, "this needs an admin credential, such as the one in admin.profile"));
+                : Reply.Failure.of(ErrorCode.FORBIDDEN,
+                        "this needs an admin credential, such as the one in admin.profile"));
     }
 
     /**

@@ -132,7 +132,8 @@ public final class LocalCluster implements AutoCloseable {
 
     public LocalNode node(int id) {
         return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow(() -> CliException
-                .failed("there is no node " + id + " in " + dir + "; it has " + Names.nodes(nodes.stream().map(LocalNode::id).toList())));
+                .failed("there is no node " + id + " in " + dir + "; it has "
+                        + Names.nodes(nodes.stream().map(LocalNode::id).toList())));
     }
 
     public Genesis genesis() throws IOException {

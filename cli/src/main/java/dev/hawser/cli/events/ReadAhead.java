@@ -7,6 +7,7 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.protocol.log.Entry;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class ReadAhead implements Feeds.Sender {
     private final Feeds.Sender sender;
     private final int depth;
     /** By shard, and then by the index that each page starts after. */
-    private final Map<Integer, TreeMap<Long, CompletableFuture<Reply>>> pages = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, CompletableFuture<Reply>>> pages = new HashMap<>();
 
     /** For one feed and one reader. It holds up to {@code depth} pages of each shard beyond the current one. */
     ReadAhead(Feeds.Sender sender, int depth) {
@@ -40,7 +41,8 @@ final class ReadAhead implements Feeds.Sender {
             }
             guessAfter(feed, nearest.getKey(), page);
             return CompletableFuture.completedFuture(new Reply.FeedPage(
-                    page.events().stream().filter(event -> event.index() > feed.after()).toList(), page.through(), true));
+                    page.events().stream().filter(event -> event.index() > feed.after()).toList(), page.through(),
+                    true));
         });
     }
 
@@ -68,7 +70,7 @@ final class ReadAhead implements Feeds.Sender {
     }
 
     private synchronized void guessAfter(Request.Feed feed, long start, Reply.FeedPage page) {
-        TreeMap<Long, CompletableFuture<Reply>> held = pagesOf(feed);
+        NavigableMap<Long, CompletableFuture<Reply>> held = pagesOf(feed);
         long span = page.through() - start;
         while (page.more() && span > 0 && held.size() <= depth) {
             long after = held.lastKey() + span - span / 10;
@@ -82,7 +84,7 @@ final class ReadAhead implements Feeds.Sender {
                 Limits.PAGE_EVENTS, waitMillis));
     }
 
-    private TreeMap<Long, CompletableFuture<Reply>> pagesOf(Request.Feed feed) {
+    private NavigableMap<Long, CompletableFuture<Reply>> pagesOf(Request.Feed feed) {
         return pages.computeIfAbsent(feed.shard(), _ -> new TreeMap<>());
     }
 }

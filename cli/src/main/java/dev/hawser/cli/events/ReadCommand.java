@@ -162,7 +162,8 @@ public final class ReadCommand extends HawserCommand {
             page = ahead.join();
         }
         if (json()) {
-            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head() + ",\"token\":\""
+            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head()
+                    + ",\"token\":\""
                     + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
         }
     }

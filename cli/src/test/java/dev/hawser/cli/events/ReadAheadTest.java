@@ -25,8 +25,10 @@ class ReadAheadTest {
             }
             long end = committed.incrementAndGet() - (guess ? random.nextInt(300) : 0);
             long through = Math.min(end, feed.after() + 1 + random.nextInt(40 * seed));
-            return CompletableFuture.completedFuture(new Reply.FeedPage(LongStream.rangeClosed(feed.after() + 1, through)
-                    .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, Event.json("e", "", "1"))).toList(),
+            return CompletableFuture.completedFuture(new Reply.FeedPage(
+                    LongStream.rangeClosed(feed.after() + 1, through)
+                            .mapToObj(index -> new StoredEvent("t", "s", index, index, 0, Event.json("e", "", "1")))
+                            .toList(),
                     through, through < end));
         }, 6);
         long after = 0;

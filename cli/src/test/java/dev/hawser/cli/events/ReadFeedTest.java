@@ -96,8 +96,9 @@ class ReadFeedTest {
         hawser(0, "tenant", "create", "slips");
         client.append("slips", "s", List.of(event(1)));
         assertEquals(1, Json.MAPPER.readTree(hawser(0, "read", "slips", "s", "--json")).get("head").asInt());
-        assertEquals(1, Json.MAPPER.readTree(hawser(1, "append", "slips", "s", "--format", "binary", "--expect", "0", "--json"))
-                .get("current_version").asInt());
+        assertEquals(1,
+                Json.MAPPER.readTree(hawser(1, "append", "slips", "s", "--format", "binary", "--expect", "0", "--json"))
+                        .get("current_version").asInt());
 
         Path reader = dir.resolve("reader.profile");
         hawser(0, "credential", "create", "slips", "--read", "--out", reader.toString());
