@@ -1,63 +1,68 @@
 package dev.hawser.cli;
 
-import dev.hawser.api.Event;
-import dev.hawser.api.StoredEvent;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.cluster.ScratchCluster;
-import dev.hawser.client.HawserClient;
-import dev.hawser.client.Profile;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.util.ArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compiles the manual's Java blocks as Java 17, and runs them against node processes. */
 @Timeout(180)
 class JavaExamplesTest {
     /** Supplies the names that the examples take for granted. Each run of the feed's example is a restart. */
-    private static final String PROGRAM = """
-            import dev.hawser.api.*;
-            import dev.hawser.client.*;
-            import dev.hawser.client.feed.*;
-            import java.nio.file.Path;
-            import java.time.Duration;
-            import java.util.*;
-            import java.util.concurrent.Callable;
+    private static String program(Object[] blocks) {
+        return """
+                import dev.hawser.api.*;
+                import dev.hawser.client.*;
+                import dev.hawser.client.feed.*;
+                import java.nio.file.Path;
+                import java.time.Duration;
+                import java.util.*;
+                import java.util.concurrent.Callable;
 
-            public class Examples implements Callable<List<String>> {
-                final List<String> seen = new ArrayList<>();
-                final Examples mailer = this;
-                boolean running;
+                public class Examples implements Callable<List<String>> {
+                    final List<String> seen = new ArrayList<>();
+                    final Examples mailer = this;
+                    boolean running;
 
-                void handle(List<StoredEvent> page) { page.forEach(stored -> seen.add("read " + stored.event().id())); }
-                void handle(StoredEvent stored) { seen.add("mailed " + stored.event().id()); running = false; }
+                    void handle(List<StoredEvent> page) { page.forEach(stored -> seen.add("read " + stored.event().id())); }
+                    void handle(StoredEvent stored) { seen.add("mailed " + stored.event().id()); running = false; }
 
-                public List<String> call() throws Exception {
-                    %s
-                    try (HawserClient client = HawserClient.connect(Profile.load(Path.of("acme.profile")))) {
+                    public List<String> call() throws Exception {
                         %s
-                        for (String next : List.of("inv-2", "inv-3")) {
-                            running = true;
+                        try (HawserClient client = HawserClient.connect(Profile.load(Path.of("acme.profile")))) {
                             %s
-                            client.append("acme", "account-7", List.of(Event.json(next, "Invoiced", "1")));
+                            for (String next : List.of("inv-2", "inv-3")) {
+                                running = true;
+                                %s
+                                client.append("acme", "account-7", List.of(Event.json(next, "Invoiced", "1")));
+                            }
                         }
+                        return seen;
                     }
-                    return seen;
                 }
-            }
-            """;
+                """
+                .formatted(blocks);
+    }
 
     @Test
     void theyRunAndAFeedResumesFromItsPosition(@TempDir Path dir) throws Exception {
         Object[] blocks = Stream.concat(blocks("java-client.md"), blocks("feeds.md")).toArray();
-        assertEquals(3, blocks.length, "each block needs a place in PROGRAM");
+        assertEquals(3, blocks.length, "each block needs a place in the program");
         try (var scratch = new ScratchCluster("examples", ClusterSpec.of(1, 1, Ports.freeBase(1)));
                 var loader = new URLClassLoader(new URL[]{dir.toUri().toURL()}, getClass().getClassLoader())) {
             scratch.cluster().up(_ -> {});
@@ -66,7 +71,7 @@ class JavaExamplesTest {
                 admin.createTenants(List.of(new Admin.TenantSpec("acme", 1, 0)));
             }
             Path source = Files.writeString(dir.resolve("Examples.java"),
-                    PROGRAM.formatted(blocks).replace("acme.profile", profile.toString()));
+                    program(blocks).replace("acme.profile", profile.toString()));
             assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, "--release", "17", "-proc:none",
                     "-cp", System.getProperty("java.class.path"), source.toString()));
             var examples = (Callable<?>) loader.loadClass("Examples").getConstructor().newInstance();

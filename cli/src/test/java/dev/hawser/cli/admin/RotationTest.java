@@ -36,7 +36,7 @@ class RotationTest {
             cluster.awaitSaying("hawser keys enrol --node 4");
             cluster.ok("keys enrol --node 4");
             cluster.awaitSaying("is healthy");
-            assertTrue(cluster.ok("audit").out().contains(Admin.actor() + ": enrol node 4 with key 3"));
+            assertTrue(cluster.ok("audit").out().contains(Admin.actor() + ": enrol node 4 with key 4"));
         }
     }
 

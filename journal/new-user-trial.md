@@ -1,0 +1,54 @@
+# A new user's trial
+
+A model did this trial, in the part of a programmer on a billing team. No person has tried the product. It started from
+the README and the manual, used the tarball from a folder outside the checkout, and read the source only to mend things.
+The cluster was five processes and 64 shards on one shared 32-core machine, at a load average of 30 to 95.
+
+## What worked the first time
+
+| Task | Result |
+|---|---|
+| An invoice program on Java 17, compiled apart against the client's jars | Appends at a version, a conflict, a feed that resumed from a named position, a receipt |
+| curl | 200, 201, 400, 401, 403, 409, 413 and 429 came with the documented fields and codes. 503 and 504 were not provoked over HTTP. |
+| An audit request | A receipt and an export verified with only `ca.pem`. Receipts still did after two removals and an authority rotation, also in JavaScript. |
+| A quota of 1,000 bytes a second | One append of 3 KB was taken, and the next three got 429. |
+| Restart by zone, lose a node with its bundle, add one, remove the lost one, rotate all keys | 1,461 appends, each read back by token, with no error. The slowest pair took 150 ms. |
+| All nodes down, and one stays away | `status` gave the `node vouch` line, and that line brought every shard back. |
+| A BOM, CRLF and Japanese names in profiles, bodies, inventories, receipts and `ca.pem` | All taken |
+
+## What was mended
+
+| Found | Now |
+|---|---|
+| Java and the command could append to `$hawser/…`, which no feed shows. Only HTTP refused. | One rule, in the check that clients and nodes share: such a stream takes only a saved position. |
+| `node vouch` and `keys enrol` left no trace of who ran them. | The node logs the actor first. An order that changes nothing then puts it on the audit list, if the directory is up. |
+| A profile with the HTTPS port said "Adjusted frame length exceeds 67108868". | It names the wrong port. |
+| `status` with a tenant's profile said "directory needs the admin credential". | It names `admin.profile`. |
+| `read --position` with a read-only key printed events, then said that the tenant might not exist. | It says that the position was not saved, and why. |
+| `hawser --json status` and `hawser help status` were bad usage. | Both work. |
+| The command's JSON lacked HTTP's `current_version` and `head`. | It has both. |
+| The manual did not say that a quota is split between shards. | It has a section on quotas. |
+| Adding a node before removing the lost one copied 105 replicas, where the other order copies 65, and put it in another zone. | The manual gives the order. |
+| No test ran the manual's Java or its first curl call. | `JavaExamplesTest` and `DocsIT` do. |
+
+## Reading a feed from the command
+
+The guess was that formatting was slow. But `--raw`, which formats nothing, was nearly as slow, and a profile showed the
+command waiting: a shard gives one page of 1 MiB at a time, and the next starts where that one ends.
+
+Larger pages would raise every reader's memory on the nodes. Instead the command guesses where the next twelve pages
+start, 10% short of the last page's span, and fetches them side by side. It also formats on several cores, and has a larger
+young generation, because pages in flight were being promoted (0.9 s of pauses in a 4.6 s run).
+
+150,000 appends of one 2 KB event, on one shard; wall time for the whole command, of which about 1 s was its start:
+
+TABLE
+
+The Java client's and HTTP's feeds still fetch one page of a shard at a time.
+
+## Left as it is
+
+- While a node is not yet sure of its directory, a request is refused in the words of its last shard, so an append to
+  shard 0 was told that "shard 63 waits for node 6". The advice was right.
+- A healthy cluster shows hundreds of rejected frames after a move. They are harmless, and look alarming.
+- `cluster up` accepts a folder that holds other files.
