@@ -40,9 +40,15 @@ Larger pages would raise every reader's memory on the nodes. Instead the command
 start, 10% short of the last page's span, and fetches them side by side. It also formats on several cores, and has a larger
 young generation, because pages in flight were being promoted (0.9 s of pauses in a 4.6 s run).
 
-150,000 appends of one 2 KB event, on one shard; wall time for the whole command, of which about 1 s was its start:
+150,000 appends of one 2 KB event, on one shard; wall time for the whole command, of which 0.6 s was its start. The load average was 58:
 
-TABLE
+| Output | Size | Before, one run | After, two runs |
+|---|---|---|---|
+| `--raw` | 305 MB | 5.1 s, 60 MB/s | 1.6 and 1.8 s, 170 to 190 MB/s |
+| Lines | 314 MB | 5.2 s, 60 MB/s | 2.2 and 2.3 s, 140 MB/s |
+| `--json` | 328 MB | 4.6 s, 70 MB/s | 2.1 and 2.3 s, 140 to 155 MB/s |
+
+The goal was 200 MB/s, and whole runs on this crowded machine fall short of it. It was not measured on a quiet one.
 
 The Java client's and HTTP's feeds still fetch one page of a shard at a time.
 
