@@ -52,8 +52,10 @@ The goal was 200 MB/s, and whole runs on this crowded machine fall short of it. 
 
 The Java client's and HTTP's feeds still fetch one page of a shard at a time.
 
-## Left as it is
+## Open when the trial ended
 
+- In one test run, four nodes that were vouched for just after they started elected no leader in 90 s. By reading, a node
+  shows its vouch only to peers whose pulses it already has, or when a link opens, so one in between never sees it.
 - While a node is not yet sure of its directory, a request is refused in the words of its last shard, so an append to
   shard 0 was told that "shard 63 waits for node 6". The advice was right.
 - A healthy cluster shows hundreds of rejected frames after a move. They are harmless, and look alarming.
