@@ -17,6 +17,8 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
         long busyRate, boolean frugal) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
+    /** About a second of one core's work. A longer queue only delays refusals, and loads the collector. */
+    private static final long SMALL_QUEUE_BYTES = 4 << 20;
 
     /** Sizes the queues and the flush pacing for a node's share of the machine. */
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
@@ -26,7 +28,8 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
         }
         // A flush costs about the same anywhere, so a node with part of a core can afford that many fewer.
         long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
-        return new Settings(node, failureMillis, repairGraceMillis, queueBytes, gatherMicros,
+        return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES),
+                gatherMicros,
                 (long) (1500 * cores) + 1, true);
     }
 
