@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 
 /** The tenants of a load: {@code name-0}, {@code name-1} and so on. */
 record TenantSet(String name, int size) {
-    private static final int LOOKUPS_AT_ONCE = 2000;
+    /** Few enough that dozens of load machines can ask one small seed node without being refused. */
+    private static final int LOOKUPS_AT_ONCE = 128;
 
     TenantSet {
         if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
