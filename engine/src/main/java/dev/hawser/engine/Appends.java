@@ -131,7 +131,7 @@ final class Appends {
         } else if (proposedBytes + draft.weight() > WINDOW_BYTES) {
             append.refuse(ErrorCode.OVERLOADED, Diagnosis.name(shard.id) + " has too many appends in flight");
         } else if (!quotas.spend(draft.tenantId(), append.bytesPerSecond, draft.weight(), loop.now())) {
-            append.refuse(ErrorCode.OVERLOADED, 
+            append.refuse(ErrorCode.OVERLOADED,
                     "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second on this shard");
         } else {
             Batch batch = new Batch(firstVersion, loop.platform.wallMillis(), draft);

@@ -14,6 +14,7 @@ import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.gate.Verified;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
@@ -171,6 +172,7 @@ public final class Engine {
             shards.eachSecond();
             desk.eachSecond();
             lookout.eachSecond();
+            repeatVouch();
         }
     }
 
@@ -246,6 +248,14 @@ public final class Engine {
     /** A data lane to the node has opened. */
     public void linked(int node) {
         loop.post(() -> showVouch(node));
+    }
+
+    /** A peer may have missed it, and counts this node's votes only once it has seen it. */
+    private void repeatVouch() {
+        if (shards.host.ownVouch() != null
+                && shards.all().stream().anyMatch(shard -> shard.replica.voice().standing() == Standing.VOUCHED)) {
+            liveness.peers(_ -> true).forEach(this::showVouch);
+        }
     }
 
     private void showVouch(int node) {

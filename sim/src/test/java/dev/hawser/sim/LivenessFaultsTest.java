@@ -151,6 +151,18 @@ class LivenessFaultsTest {
     }
 
     @Test
+    void aVouchThatPeersMissedIsShownAgain() {
+        Stage.play(s -> {
+            s.nodes.forEach(Machine::cutPower);
+            Stage.Dam vouches = s.dam((_, _, message) -> message instanceof Message.Vouched);
+            s.allBut(s.e).forEach(node -> s.operator.vouch(node.start(), false));
+            s.never(3 * SECOND, "a vouch counts unseen", () -> s.anyLeads(s.a, s.b, s.c, s.d));
+            vouches.remove();
+            s.commit();
+        });
+    }
+
+    @Test
     void aMajorityThatRestartedWaitsForTheMissingNodeUntilItIsVouchedFor() {
         Stage.play(s -> {
             Reply.Appended x = s.commit();
