@@ -34,9 +34,8 @@ successors, still pass years later.
 
 ## Findings, open
 
-- **Nothing rations a member's messages.** Reports are verified on the directory leader's loop, 16,384 to a frame, and a
-  valid one can be repeated into the log. A limit for each sender would also slow honest relays in a large move, so it
-  needs measuring first.
+- **Only a member's reports are rationed** (1,024 a second from each peer, added after this review). Its other messages
+  are bounded by the link alone.
 - **A follower's uncommitted tail is unbounded**, [on purpose](raft-without-trusted-numbers.md). A hostile leader can grow it.
 - **A client believes a routing table's version.** One lying node can hide the others from it until it restarts.
 - **A replica that loses its seat draws a new nonce**, which `node vouch` does not name, so it needs a restart first.
