@@ -1,0 +1,73 @@
+# Bugs found by torture
+
+A model that had not read the consensus, engine or storage code wrote the checker, from the promises and the client API,
+and committed it before it read them. No run below broke a safety promise. What torture found was about progress.
+
+## Findings
+
+| Finding | How it showed | Cause | State |
+|---|---|---|---|
+| Mass elections never ended when CPU was short | 15 nodes with 4,096 shards on 8 shared cores: 51 shards had a leader after 97 s. A plain `cluster up` did the same. | The backoff lived in an object that was made anew at each term, so elections timed each other out for ever. | Fixed. Backoff by term alone took 2,048 shards on 4 shared cores from never (terms 8 to 33) to 118 s; the fix also limits campaigns per node. |
+| A rotation and 300 moves crawled beside two late nodes | Scenario `moves`, seed 1: the moves took 115 s, the rotation passed its 60 s, and the client gave up on 526 appends. | Leadership kept going back to the late nodes, which then lost it. The first guess, too few cores, was not enough: it failed with more. | Fixed: a lagging node stands aside. The same seed then passed: moves 9.5 s, rotation 17.1 s, no client error, longest stall 2.1 s, 2,421 misrouted frames counted. |
+| Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Open when these runs ended. |
+| Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Open when these runs ended. Nothing was lost. |
+| A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | Torture asks again; the client is unchanged. |
+
+The simulator and `bench` found safety bugs that these runs did not, such as the one in
+[two wrong answers](two-wrong-answers.md), which needs overload and a short deadline.
+
+Two mistakes were torture's own. Its proxies buffered 32 MiB even with no delay set, which hid backpressure and made the
+copying stalls look worse; seeds 5 to 8 ran after that was fixed. And `frames-in-flight` first slowed every link, so the
+cluster stopped sending and the proxies held only 37,173 TLS records. It now slows half of the links. No run of the new
+form is recorded here.
+
+## Runs
+
+On 8 cores of a 32-core machine whose load average was mostly 30 to 120, often two runs at a time. The stalls are
+therefore upper bounds. After `kill-all` they reached 14 to 33 s; in the one case examined, 19 s of 26 went by before the
+last JVM listened.
+
+| Seed | Nodes, shards | Faults drawn from | Seconds | Faults | Appends acknowledged | Result |
+|---|---|---|---|---|---|---|
+| 1 | 6, 32 | all | 48 | 3 | 22,144 | passed |
+| 2 | 6, 32 | all | 217 | 33 | 91,146 | passed |
+| 3 | 6, 32 | all | 545 | 59 | 113,153 | **failed**: torture gave up on one status call, the last finding above |
+| 3, again | 6, 32 | all | 608 | 76 | 146,083 | passed |
+| 1 | 5, 64 | scenario `crashes` | 301 | 16 | 235,862 | passed |
+| 4 | 5, 32 | 16 kinds | 402 | 132 | 107,437 | passed |
+| 5 | 7, 32 | all | 558 | 50 | 130,972 | passed |
+| 6 | 5, 32 | 21 kinds | 536 | 60 | 117,382 | passed |
+| 7 | 6, 32 | all | 492 | 61 | 75,090 | passed |
+| 8 | 5, 256 | 15 kinds | 486 | 111 | 90,933 | passed |
+| 1 | 15, 4,096 | scenario `moves` | 161 | 1 | 238,449 | **failed** on progress, the second finding |
+| 1 | 15, 4,096 | scenario `frames-in-flight`, first form | 95 | 1 | 19,026 | **failed** to hold enough |
+
+The runs that passed add up to 3,648 s, 542 faults and 1,017,049 acknowledged appends, on builds that changed between
+them. Cut-off and removed nodes got 9,599 appends in those runs, and acknowledged no new one.
+
+## Can it fail?
+
+Four of the simulator's planted bugs were built into one binary, and run for 46 s with partitions, pauses and hung syncs.
+Four rules fired, one for each.
+
+| Planted | Rule | Times |
+|---|---|---|
+| The log is never synced | an event committed while no majority could sync | 265 |
+| A leader serves fresh reads on its own word | a fresh answer misses an event that had already been seen | 3 |
+| A replica that is behind serves token reads | a read misses what its token stands for | 52 |
+| An unknown outcome is called a failure | an append that was reported as failed is in its stream | 33 |
+
+## An outside checker
+
+Maven Central has neither Knossos nor Elle, and Debian has no Porcupine, so Porcupine (commit 55508eb) was built from its
+source, outside this repository. It got each stream's appends, conflicts and fresh reads, with a sequential model of a
+stream and 10 s to search. An append of unknown outcome that the audit found was given its version; the others were left
+out.
+
+| History | Linearizable | Not | Out of time |
+|---|---|---|---|
+| Seed 2 | 113 streams, 91,783 operations | 0 | 16 streams, 58,875 operations |
+| Seed 4 | 128 streams, 162,165 operations | 0 | 1 stream, 10,095 operations |
+| The planted bugs | 102 streams | 26 streams | 1 stream |
+
+Torture's own checker needs no search, because every answer names a version, and so it also decides the busiest streams.
