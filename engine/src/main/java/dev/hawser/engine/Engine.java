@@ -78,7 +78,7 @@ public final class Engine {
         flusher = new Flusher(loop, signer);
         pacer = new Pacer(settings, loop.now());
         Repairs repairs = new Repairs(loop, flusher);
-        catchUp = new CatchUp(loop, repairs);
+        catchUp = new CatchUp(loop, flusher, repairs);
         shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp), repairs);
         door = new FrontDoor(loop, shards);
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
@@ -227,6 +227,9 @@ public final class Engine {
     private @Nullable Rejection route(int from, Verified verified) {
         switch (verified.message()) {
             case Message.ForShard message -> {
+                if (message instanceof Message.Ack ack && ack.echo() != 0) {
+                    catchUp.onEcho(from, ack.echo());
+                }
                 return shards.receive(verified, message);
             }
             case Message.Deltas deltas -> {
