@@ -100,7 +100,9 @@ final class Feeder {
         host.loadRuns(replica.shard, node, after + 1, divergedTerm, runs -> {
             loading = false;
             activeAt = host.now();
-            if (!owner.equals(replica.role()) || runs.isEmpty()) {
+            // A node that has left must not get the entry that says so. If the leader then lost it, that node would
+            // have the longest log and no seat, so it would neither vote nor stand.
+            if (!owner.equals(replica.role()) || runs.isEmpty() || chain.roster().member(node) == null) {
                 return;
             }
             if (sent == after) {
