@@ -7,8 +7,8 @@
 The plan was 600 one-core boxes, then 1,000. The VM service refused the first two requests, of 19 and 18 boxes, and later
 one for 543. Two requests for about 110 were each met in part. That left 185 one-core boxes, for 20 minutes.
 
-The 15- and 60-box table is from commit 4bc2db9, the 600-node run from 7b982f7, and the 185-node and many-process runs
-from 7655a66, or from those commits just before a rebase. A Zipf run on the 185 boxes was void: three of its seventeen parts started late.
+The 15- and 60-box table is from commit 4bc2db9, the 600-node run from bffe66e (before a rebase), and the 185-node and many-process runs
+from 7655a66. A Zipf run on the 185 boxes was void: three of its seventeen parts started late.
 
 ## Bottlenecks, in the order met
 
