@@ -5,3 +5,26 @@ code, tests and reviews of this project were made by models. For today's product
 
 Start with [what we took from prior art](prior-art-and-measurements.md), then
 [the consensus core](raft-without-trusted-numbers.md).
+
+- [Bugs found by the simulator](bugs-found-by-the-simulator.md)
+- [Bugs found by torture](bugs-found-by-torture.md)
+- [Client routing and retries](client-routing-and-retries.md)
+- [The directory: signed orders and reports that carry their evidence](directory.md)
+- [Elections under overload](election-storms.md)
+- [Feeds are pulled, a shard's page at a time](feeds.md)
+- [The first working version](first-working-version.md)
+- [What holds the indexes](index-store.md)
+- [Each seal carries its key's enrolment](keys-carry-their-enrolment.md)
+- [Links and lanes](links-and-lanes.md)
+- [A review by a model that did not write the code](model-review.md)
+- [A new user's trial](new-user-trial.md)
+- [Tuning the peers](peers.md)
+- [Placement in a few replica sets](placement.md)
+- [What we took from prior art and the first measurements](prior-art-and-measurements.md)
+- [Proving who the members were](proofs-by-attestation.md)
+- [A JVM command that starts quickly](quick-starts.md)
+- [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
+- [Small boxes, and many of them](scale.md)
+- [Two wrong answers](two-wrong-answers.md)
+- [Where an append's CPU goes, and two trade-offs](where-the-cpu-goes.md)
+- [How the log reaches the disk](write-path.md)

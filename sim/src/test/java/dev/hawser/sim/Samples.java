@@ -96,6 +96,7 @@ final class Samples {
                 new Change.DrainNode(1), new Change.RemoveNode(2), new Change.RestoreNode(3),
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
+                new Change.Remark("remark"),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }
 
