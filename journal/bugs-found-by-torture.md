@@ -9,7 +9,7 @@ and committed it before it read them. No run below broke a safety promise. What 
 |---|---|---|---|
 | Mass elections never ended when CPU was short | 15 nodes with 4,096 shards on 8 shared cores: 51 shards had a leader after 97 s. A plain `cluster up` did the same. | The backoff lived in an object that was made anew at each term, so elections timed each other out for ever. | Fixed. Backoff by term alone took 2,048 shards on 4 shared cores from never (terms 8 to 33) to 118 s; the fix also limits campaigns per node. |
 | A rotation and 300 moves crawled beside two late nodes | Scenario `moves`, seed 1: the moves took 115 s, the rotation passed its 60 s, and the client gave up on 526 appends. | Leadership kept going back to the late nodes, which then lost it. The first guess, too few cores, was not enough: it failed with more. | Fixed: a lagging node stands aside. The same seed then passed: moves 9.5 s, rotation 17.1 s, no client error, longest stall 2.1 s, 2,421 misrouted frames counted. |
-| Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Open when these runs ended. |
+| Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Catch-up is now paced; see [the second check](#a-second-check). |
 | Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Open when these runs ended. Nothing was lost. |
 | A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | Torture asks again; the client is unchanged. |
 
@@ -18,8 +18,8 @@ The simulator and `bench` found safety bugs that these runs did not, such as the
 
 Two mistakes were torture's own. Its proxies buffered 32 MiB even with no delay set, which hid backpressure and made the
 copying stalls look worse; seeds 5 to 8 ran after that was fixed. And `frames-in-flight` first slowed every link, so the
-cluster stopped sending and the proxies held only 37,173 TLS records. It now slows half of the links. No run of the new
-form is recorded here.
+cluster stopped sending and the proxies held only 37,173 TLS records. It now slows half of the links. A run of the new
+form is under [the second check](#a-second-check).
 
 ## Runs
 
@@ -44,6 +44,64 @@ last JVM listened.
 
 The runs that passed add up to 3,648 s, 542 faults and 1,017,049 acknowledged appends, on builds that changed between
 them. Cut-off and removed nodes got 9,599 appends in those runs, and acknowledged no new one.
+
+## A second check
+
+A model that wrote none of Hawser repeated the check on commit 14e3d7d, which paces catch-up, and on 5254bfc, which has
+one more fix. Each run was made once, at most two at a time, at `nice -n -10` on 32 shared cores. The load average fell
+from 304 to 19 meanwhile.
+
+| Commit | Seed | Nodes, shards | Faults drawn from | Seconds | Faults | Appends acknowledged | Client errors | Result |
+|---|---|---|---|---|---|---|---|---|
+| 14e3d7d | 9001 | 5, 64 | scenario `crashes` | 136 | 16 | 111,680 | 0 | passed |
+| 14e3d7d | 9002 | 7, 32 | all | 211 | 39 | 90,911 | 417, all in `kill-all` with a partition | passed |
+| 14e3d7d | 9003 | 6, 32 | all | 218 | 53 | 98,178 | 0 | passed |
+| 14e3d7d | 1 | 15, 4,096 | scenario `moves` | 41 | 1 | 74,185 | 0 | passed |
+| 5254bfc | 9004 | 6, 32 | all | 208 | 51 | 93,924 | 0 | passed |
+| 14e3d7d | 5,000 from 9001001 | | simulator | | | | | passed |
+| 5254bfc | 5,000 from 9006001 | | simulator | | | | | **one failed**, on progress |
+
+**Simulator seed 9009338 leaves the directory stuck; open when this check ended.** On three nodes, directory entry 7
+raised a key floor, and the leader wrote that floor into the directory's own roster as entry 8. After a total power loss
+every node was back at version 6, and only that leader, whose disk also had a flipped bit, held entry 8. It won every
+election, and both followers refused entry 8 as `unordered_roster`, 448 times. By reading, they could learn version 7
+only from a checkpoint, which needed a commit past entry 8. No safety check fired, and the data shard kept its leader.
+
+| Longest stall, ms | 9001 | 9002 | 9003 | 9004 |
+|---|---|---|---|---|
+| `move`, `add`, `remove`, `repair`, `empty-disk` | 609 | 404 | 459 | 302 |
+| `drain` | | 1,375 | 178 | 112 |
+| `kill`, `kill-two`, `pause` | 1,591 | 580 | 578 | 562 |
+| Partitions, `delay` | 678 | 1,644 | 716 | 799 |
+| Old, flipped, full or stalled disks | 365 | 319 | 67 | 47 |
+| Rotation, `revoke`, `clock-jump` | | 53 | 44 | 21 |
+| `stalled-majority` | | 3,681 | 3,616 | |
+| Every node killed | 9,030 | 7,705 | 3,079 | 7,060 |
+| Two faults at once | | 12,518 | 7,311 | 3,845 |
+| No fault | 1,388 | 211 | 269 | 133 |
+
+In these runs copying shards no longer stalled appends for 2 to 8 s: the worst was one `drain`, at 1.4 s. Their logs
+were shorter than those of seeds 3 and 5 and the machine's load differed, so this is not a controlled comparison. Scenario
+`moves`, whose two late nodes hear everything 2 s late, stalled for 2,134 ms (1,350 with no fault); its moves took 8.2 s
+and its rotation 17.5 s. Honest nodes still counted `bad_signature`: 14 in seed 9002 and 21 in seed 9003.
+
+Earlier, and not repeated here, `--scenario frames-in-flight --seed 1` passed at a load average of 70 to 108. The rotation,
+with 55,106 TLS records held, took 13.2 s and its longest stall was 1,871 ms. The removal, with 55,433 held, stalled for
+7,965 ms. It acknowledged 235,168 appends with no client error, and 4,810 frames were refused as `retired_key`.
+
+Promises that torture's rules do not cover:
+
+| Promise | Gap | Exercised elsewhere by |
+|---|---|---|
+| P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/scale.md#power-cuts) |
+| P3; floods at a bounded cost; the alarm for two signed histories | Torture forges and floods nothing. | hostile seeds, for frames |
+| P7 for receipts, exports and HTTP feeds | Trespasses are appends, reads, client-port feeds and lookups. | |
+| P9 for `keys revoke` and `keys enrol`; a paused twin | Never run. | `RotationTest` for enrolment; the simulator for twins |
+| `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Never run. | `MembershipTest`, `AccountsTest` |
+| A receipt can be had at any time after the append | A refused request is not recorded. | |
+| Exports and `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
+| Feeds of one stream or all tenants, named positions, server-sent events | Only tenants' feeds are checked, in Java. | `FeedsTest`, `HttpClusterTest` |
+| Copying, scans and overload do not slow commits | Stalls and client errors are reported, and fail no run. | `bench` measures them |
 
 ## Can it fail?
 
