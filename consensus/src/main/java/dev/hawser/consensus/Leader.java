@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Control;
@@ -100,7 +101,16 @@ final class Leader implements Role {
     }
 
     private RosterPlanner planner() {
-        return new RosterPlanner(replica, feeders, ready && successor == 0 && chain.rosterIsCommitted());
+        return new RosterPlanner(replica, feeders, mayStep());
+    }
+
+    /**
+     * Followers take a roster change only once they know its order. The directory's own followers learn orders from
+     * commits, so if the only copy of one were lost, a change that rests on it would block its own publication.
+     */
+    private boolean mayStep() {
+        return takesProposals() && chain.rosterIsCommitted() && (replica.shard != Shards.DIRECTORY
+                || replica.quorum().isMajority(node -> host.peers().hasDirectory(node, host.membership().version())));
     }
 
     private void seal(List<Entry> entries) {
@@ -210,7 +220,7 @@ final class Leader implements Role {
             plannedAtVersion = host.membership().version();
             reviewLater = true;
         }
-        if (reviewLater && takesProposals() && chain.rosterIsCommitted()) {
+        if (reviewLater && mayStep()) {
             reviewLater = !planner().next().equals(chain.roster());
             if (reviewLater && host.mayStartChore()) {
                 reviewRoster();

@@ -14,6 +14,9 @@ public interface Peers {
     /** Whether the node says that it leads the shard. */
     boolean leads(int node, int shard);
 
+    /** Whether the node says that it has this version of the directory on disk. */
+    boolean hasDirectory(int node, long version);
+
     /** Changes whenever the node restarts. */
     long boot(int node);
 

@@ -180,6 +180,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean hasDirectory(int node, long version) {
+        return liveness.hasSyncedDirectory(node, version);
+    }
+
+    @Override
     public long boot(int node) {
         Pulse pulse = liveness.of(node);
         return pulse == null ? 0 : pulse.boot();
