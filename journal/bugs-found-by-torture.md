@@ -66,6 +66,9 @@ raised a key floor, and the leader wrote that floor into the directory's own ros
 every node was back at version 6, and only that leader, whose disk also had a flipped bit, held entry 8. It won every
 election, and both followers refused entry 8 as `unordered_roster`, 448 times. By reading, they could learn version 7
 only from a checkpoint, which needed a commit past entry 8. No safety check fired, and the data shard kept its leader.
+Fixed afterwards in 9a5ab94: the directory's leader changes its own roster only on a version that a majority has stored.
+The 5,000 seeds of that batch then passed, as did `torture --seconds 100 --seed 9101 --nodes 7` (23 faults). A change to
+the code can give a seed another story, and this fault has no scripted test yet.
 
 | Longest stall, ms | 9001 | 9002 | 9003 | 9004 |
 |---|---|---|---|---|
