@@ -69,3 +69,9 @@ scenario_restart() {
     echo "$name $(megabytes "$cluster/node-5/data") MB, $entries entries:" \
         "a read after $serving ms, ready after $(($(now_ms) - began)) ms"
 }
+
+# Each feature through each interface, small and large. Its data is in the page cache.
+scenario_features() {
+    new_cluster 5
+    hawser bench features
+}

@@ -22,6 +22,7 @@ import dev.hawser.cli.admin.TenantQuota;
 import dev.hawser.cli.bench.BenchCommand;
 import dev.hawser.cli.bench.MergeCommand;
 import dev.hawser.cli.bench.PrepareCommand;
+import dev.hawser.cli.bench.features.FeaturesCommand;
 import dev.hawser.cli.cluster.ClusterDownCommand;
 import dev.hawser.cli.cluster.ClusterInitCommand;
 import dev.hawser.cli.cluster.ClusterRestartCommand;
@@ -105,6 +106,7 @@ final class Commands {
         routes.add(new Route("bench", BenchCommand.class));
         routes.add(new Route("bench prepare", PrepareCommand.class));
         routes.add(new Route("bench merge", MergeCommand.class));
+        routes.add(new Route("bench features", FeaturesCommand.class));
 
         // Faults
         routes.add(new Route("torture", TortureCommand.class));

@@ -25,16 +25,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Read a stream, or a tenant's whole feed. Without a token, the read sees every append acknowledged before it.")
+@Command(description = "Read a stream, a tenant's whole feed, or every tenant's. Without a token, the read sees every append acknowledged before it.")
 public final class ReadCommand extends HawserCommand {
     private static final int PAGES_AHEAD = 12;
 
-    @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
+    @Parameters(index = "0", arity = "0..1", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
 
     @Parameters(index = "1", arity = "0..1", paramLabel = "STREAM", description = "The stream's name (default: all).")
     @Nullable
     String stream;
+
+    @Option(names = "--all-tenants", description = "Read every tenant. With --position, TENANT is where that is kept.")
+    boolean allTenants;
 
     @Option(names = "--token", paramLabel = "T", description = "A commit token: see that append, or something later.")
     @Nullable
@@ -77,6 +80,12 @@ public final class ReadCommand extends HawserCommand {
         if (raw && json()) {
             throw CliException.usage("choose one of --raw and --json");
         }
+        if (allTenants && (stream != null || token != null || tenant.isEmpty() != (position == null))) {
+            throw CliException.usage("--all-tenants takes no STREAM or --token, and a TENANT only with --position");
+        }
+        if (!allTenants && tenant.isEmpty()) {
+            throw CliException.usage("name a TENANT, or pass --all-tenants");
+        }
         boolean resumes = cursor != null || position != null;
         boolean asFeed = stream == null || follow || resumes;
         if (asFeed && backward) {
@@ -103,13 +112,15 @@ public final class ReadCommand extends HawserCommand {
         Positions positions = feeds.positions(tenant);
         String name = position;
         String start = name == null ? cursor : positions.load(name).cursor();
-        // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
-        List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
-                ReadOptions.backward().withFrom(Math.max(1, from)).withLimit(1).withToken(token)).events();
-        if (start == null && stream != null && !nearest.isEmpty()) {
-            start = feeds.cursorAtAppend(nearest.getFirst());
+        if (!allTenants) {
+            // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
+            List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
+                    ReadOptions.backward().withFrom(Math.max(1, from)).withLimit(1).withToken(token)).events();
+            if (start == null && stream != null && !nearest.isEmpty()) {
+                start = feeds.cursorAtAppend(nearest.getFirst());
+            }
         }
-        FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(tenant, stream),
+        FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
                 raw ? FeedPrinter.Format.RAW : json() ? FeedPrinter.Format.JSON : FeedPrinter.Format.PLAIN, limit,
                 name == null ? _ -> {} : reached -> save(positions, name, reached));
         if (follow) {
@@ -132,7 +143,7 @@ public final class ReadCommand extends HawserCommand {
 
     /** One shard gives one page at a time, so a long read of a few shards needs help to keep the nodes busy. */
     private Feeds feeds(HawserClient client) {
-        int depth = PAGES_AHEAD / (stream == null ? client.locate(tenant).width() : 1);
+        int depth = allTenants ? 0 : PAGES_AHEAD / (stream == null ? client.locate(tenant).width() : 1);
         return depth < 2 || limit < (long) PAGES_AHEAD * Limits.PAGE_EVENTS
                 ? Feeds.of(client)
                 : new Feeds(new ReadAhead(client::send, depth), client.key(), client.cluster(),

@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.cli.JdkHttps;
 import dev.hawser.cli.Json;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
@@ -20,31 +21,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Makes appends and reads over HTTPS as its manual describes them, with the JDK's own client. */
 final class HttpLinks implements AutoCloseable {
     private final HttpClient http;
 
     HttpLinks(Profile profile) throws IOException, GeneralSecurityException {
-        KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-        roots.load(null, null);
-        for (X509Certificate root : profile.roots()) {
-            roots.setCertificateEntry("root-" + roots.size(), root);
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(roots);
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust.getTrustManagers(), null);
-        http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
-                .proxy(HttpClient.Builder.NO_PROXY).build();
+        http = JdkHttps.client(profile);
     }
 
     Reply send(NodeSpec node, Request request, Duration limit) throws InterruptedException {
