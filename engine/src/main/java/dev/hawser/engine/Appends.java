@@ -61,7 +61,14 @@ final class Appends {
     }
 
     private long committedVersion(PendingAppend append) {
-        return loop.store.head(shard.id, append.draft.streamKey()).version();
+        return precedents(append).version();
+    }
+
+    private Precedents precedents(PendingAppend append) {
+        if (append.precedents == null || append.precedents.committed() != shard.committed()) {
+            append.precedents = Precedents.of(loop.store, shard, append.draft);
+        }
+        return append.precedents;
     }
 
     private void redirect(PendingAppend append) {
@@ -86,13 +93,12 @@ final class Appends {
                 retryAfter(first, append);
                 return true;
             }
-            long index = loop.store.findEvent(shard.id, key);
-            if (index != 0) {
-                loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> compare(append, index)));
-                return true;
-            }
         }
-        return false;
+        long index = precedents(append).repeatAt();
+        if (index != 0) {
+            loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> compare(append, index)));
+        }
+        return index != 0;
     }
 
     private Reply compare(PendingAppend append, long index) {

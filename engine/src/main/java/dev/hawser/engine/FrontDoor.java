@@ -183,6 +183,7 @@ final class FrontDoor {
             appending.leave(tenant.id(), cost);
             reply.accept(answer);
         }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
+        pending.precedents = Precedents.ahead(loop.store, shard, draft);
         loop.post(() -> shard.appends.submit(pending));
         return null;
     }

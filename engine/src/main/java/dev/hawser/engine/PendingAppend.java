@@ -17,6 +17,8 @@ final class PendingAppend extends Pending {
 
     /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
     boolean provedFresh;
+    @Nullable
+    Precedents precedents;
     long lastVersion;
     @Nullable
     Position position;

@@ -4,6 +4,7 @@ import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.SerialTask;
 import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.index.RunSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.Patches;
@@ -20,6 +21,8 @@ final class Background {
     private final DiskState state;
     private final Indexer indexer;
     private final Patches patches;
+    private final Log log;
+    private final IndexPace pace;
     private final List<SerialTask.Step> jobs;
     private final BitSet waitingForSpace = new BitSet();
     private final SerialTask task;
@@ -32,15 +35,18 @@ final class Background {
         this.state = state;
         indexer = recovered.indexer();
         patches = files.patches();
+        this.log = log;
+        pace = new IndexPace(log, indexer.index, settings);
         reclaimer = new Reclaimer(disk, files, log, recovered, state, settings);
         scrubber = new Scrubber(disk, files, log, recovered, settings);
-        jobs = List.of(() -> persist(log, host), patches::saveOne, indexer::mergeStep, reclaimer::step, scrubber::step);
+        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), reclaimer::step,
+                scrubber::step);
         task = new SerialTask(host.background(), state, this::step);
     }
 
-    private boolean persist(Log log, StoreHost host) throws IOException {
+    private boolean persist(StoreHost host) throws IOException {
         boolean wasBehind = indexer.index.overdueBytes() > 0;
-        boolean worked = indexer.persistStep(log.synced());
+        boolean worked = indexer.persistStep(log.synced(), pace::mayStep);
         if (worked && wasBehind) {
             host.onProgress().run();
         }
@@ -51,13 +57,19 @@ final class Background {
         task.wake();
     }
 
+    void onIndexed(RunSummary run) {
+        if (pace.earn(run.rows())) {
+            task.wake();
+        }
+    }
+
     void tick() {
         ticked.set(true);
         task.wake();
     }
 
     void onSynced() {
-        if (indexer.hasFrozen() || reclaimer.isWaitingForSync()) {
+        if (indexer.awaitsSync() || reclaimer.isWaitingForSync()) {
             task.wake();
         }
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Indexer {
     private List<TableLayout> snapshotTables = List.of();
     private IntPredicate mayBeLive = _ -> true;
     private volatile long snapshotAddress;
+    private volatile boolean writing;
 
     Indexer(Disk disk, LogFiles log, DiskState state, StoreSettings settings) {
         this.disk = disk;
@@ -60,13 +62,18 @@ final class Indexer {
         return !frozen.isEmpty();
     }
 
+    /** Whether the oldest frozen memtable is yet to be begun, which the next sync may allow. */
+    boolean awaitsSync() {
+        return hasFrozen() && !writing;
+    }
+
     /** A restart replays nothing below this. */
     long snapshotAddress() {
         return snapshotAddress;
     }
 
     /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
-    boolean persistStep(long synced) throws IOException {
+    boolean persistStep(long synced, BooleanSupplier mayStep) throws IOException {
         if (snapshotIsStale && covered != null) {
             Snapshot snapshot = new Snapshot(covered, files.layouts(), log.inventory(covered.address()));
             snapshot.save(disk, log.identity());
@@ -76,19 +83,22 @@ final class Indexer {
             return true;
         }
         Frozen oldest = frozen.peek();
-        if (oldest == null || (oldest.image != null && oldest.image.address() > synced)) {
+        if (oldest == null || (oldest.image != null && oldest.image.address() > synced) || !mayStep.getAsBoolean()) {
             return false;
         }
-        files.write(oldest.memtable);
-        frozen.remove();
-        covered = oldest.image;
-        snapshotIsStale = true;
+        writing = true;
+        if (files.stepWrite(oldest.memtable)) {
+            writing = false;
+            frozen.remove();
+            covered = oldest.image;
+            snapshotIsStale = true;
+        }
         return true;
     }
 
     /** Returns whether it did anything. */
-    boolean mergeStep() throws IOException {
-        if (!files.planMerges(mayBeLive)) {
+    boolean mergeStep(BooleanSupplier mayStep) throws IOException {
+        if (!files.planMerges(mayBeLive) || !mayStep.getAsBoolean()) {
             return false;
         }
         if (files.stepMerge()) {

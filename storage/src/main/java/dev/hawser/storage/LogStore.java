@@ -1,68 +1,49 @@
 package dev.hawser.storage;
 
-import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
-import dev.hawser.storage.index.RunSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
-import dev.hawser.storage.log.LogRecord;
-import dev.hawser.storage.log.Patches;
-import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} of a node: one shared log, and an index derived from it. See {@code docs/storage.md}. */
 public final class LogStore implements Store {
-    private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
-
     private final Disk disk;
-    private final StoreSettings settings;
     private final DiskState state;
-    private final Patches patches;
     private final Catalog catalog;
-    private final Indexer indexer;
+    private final Index index;
     private final Log log;
     private final Background background;
     private final Lookups lookups;
-    private final BiConsumer<Replica, RunSummary> indexRun = this::index;
-    private WireWriter scratch = new WireWriter();
+    private final Recorder recorder;
+    private final Intake intake;
     private @Nullable Map<Integer, SavedReplica> recovered;
-    private long frozenAt;
     private boolean closed;
 
     private LogStore(Disk disk, LogFiles files, StoreSettings settings, StoreHost host) throws IOException {
         this.disk = disk;
-        this.settings = settings;
         state = new DiskState(disk, settings.reserveBytes(), host.onProgress());
         Recovery recovery = Recovery.run(disk, files, state, settings);
-        patches = files.patches();
         catalog = recovery.catalog();
-        indexer = recovery.indexer();
+        index = recovery.indexer().index;
         recovered = recovery.replicas();
-        frozenAt = indexer.snapshotAddress();
-        log = new Log(files, recovery.end(), settings, state, host.writer(), () -> onSynced(host));
+        log = new Log(files, recovery.end(), settings, state, host.writer(), this::beforeWrite, this::onSynced);
+        intake = new Intake(log, state, settings, host.onProgress());
         background = new Background(disk, files, log, recovery, state, settings, host);
-        lookups = new Lookups(catalog, indexer.index, log.reader(), background::onIndexDamaged);
-        if (!recovery.holes().ranges().isEmpty()) {
-            recovery.holes().write(begin());
-            log.append(scratch, LogRecord.Kind.LOSS, 0, 0, 0);
-        }
-        log.flushHere();
-        if (recovery.needsSnapshot()) {
-            freeze(null);
-        }
+        lookups = new Lookups(catalog, index, log.reader(), background::onIndexDamaged);
+        recorder = new Recorder(log, files.patches(), recovery, background, settings);
+        recorder.open(recovery);
     }
 
     /**
@@ -81,8 +62,12 @@ public final class LogStore implements Store {
         }
     }
 
-    private void onSynced(StoreHost host) {
-        host.onProgress().run();
+    private void beforeWrite() {
+        intake.gather();
+    }
+
+    private void onSynced() {
+        intake.reportSynced();
         background.onSynced();
     }
 
@@ -95,119 +80,50 @@ public final class LogStore implements Store {
 
     @Override
     public void append(Run run) {
-        if (log.tail() - frozenAt >= settings.replayBytes()) {
-            freeze(null);
-        }
-        Replica replica = catalog.findOrCreate(run.shard());
-        Invariant.check(replica.canTake(run.first()), "a run follows the commit or an uncommitted run");
-        int[] offsets = RunCodec.encode(run, scratch);
-        replica.loggedCommit = replica.committed().index();
-        long address = append(LogRecord.Kind.RUN, replica, replica.loggedCommit);
-        catalog.add(replica, RunSummary.of(run, address, offsets), address + scratch.size());
+        intake.write(run.shard(), run.weight(), () -> recorder.append(run));
     }
 
     @Override
     public void save(int shard, Promise promise) {
-        Replica replica = catalog.findOrCreate(shard);
-        promise.write(begin());
-        replica.promised(append(LogRecord.Kind.PROMISE, replica, 0));
+        intake.write(shard, 1, () -> recorder.save(shard, promise));
     }
 
     @Override
     public void commit(int shard, long index) {
-        Replica replica = catalog.replica(shard);
-        if (replica != null) {
-            replica.commit(index, indexRun);
-        }
-        Invariant.check(index <= (replica == null ? 0 : replica.committed().index()), "a commit is the end of a run");
-    }
-
-    private void index(Replica replica, RunSummary run) {
-        if (!indexer.index.hasRoomFor(run)) {
-            freeze(run);
-        }
-        indexer.index.add(replica.incarnation, run);
-    }
-
-    /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
-    private void freeze(@Nullable RunSummary next) {
-        frozenAt = log.boundary();
-        indexer.freeze(next, catalog.image(frozenAt));
-        log.flush();
-        background.wake();
+        intake.commit(shard, () -> recorder.commit(shard, index));
     }
 
     @Override
     public void drop(int shard) {
-        Replica replica = catalog.replica(shard);
-        if (replica != null) {
-            begin();
-            append(LogRecord.Kind.DROP, replica, 0);
-            catalog.drop(shard);
-        }
+        intake.writeNow(() -> recorder.drop(shard));
     }
 
     @Override
     public boolean repair(Run run) {
-        Replica replica = catalog.replica(run.shard());
+        intake.settle(run.shard());
         long address = lookups.addressOf(run);
-        if (replica == null || address == Replica.NOWHERE) {
-            return false;
+        if (address != Replica.NOWHERE) {
+            recorder.patch(address, run);
         }
-        RunCodec.encode(run, scratch);
-        LogRecord.finish(scratch, address, LogRecord.Kind.RUN, replica.shard, replica.incarnation, 0);
-        patches.add(address, scratch.toBytes());
-        background.wake();
-        return true;
+        return address != Replica.NOWHERE;
     }
 
     @Override
     public void addNote(byte[] note) {
-        int number = catalog.noteCount();
-        catalog.putNote(number, log.append(begin().bytes(note), LogRecord.Kind.NOTE, 0, 0, number));
-    }
-
-    private WireWriter begin() {
-        return LogRecord.begin(scratch);
-    }
-
-    private long append(LogRecord.Kind kind, Replica replica, long number) {
-        return log.append(scratch, kind, replica.shard, replica.incarnation, number);
+        intake.writeNow(() -> recorder.addNote(note));
     }
 
     @Override
     public long flush() {
-        return log.flush();
+        return intake.flush();
     }
 
     @Override
     public void tick() {
-        if (state.hasFailed()) {
-            return;
+        if (!state.hasFailed()) {
+            intake.write(Intake.NO_SHARD, 0, recorder::tick);
+            intake.flush();
         }
-        for (Replica replica : catalog.replicas()) {
-            // A busy shard's next run carries its commit, so only one that has waited a whole tick needs a record.
-            if (replica.loggedCommit < replica.commitAtLastTick) {
-                logCommit(replica);
-            }
-            replica.commitAtLastTick = replica.committed().index();
-        }
-        if (background.reclaimer.takeSnapshotRequest() || log.tail() - frozenAt >= settings.replayBytes()) {
-            freeze(null);
-        }
-        if (scratch.array().length > MOST_KEPT_SCRATCH_BYTES) {
-            scratch = new WireWriter();
-        }
-        log.flush();
-        log.tick();
-        background.tick();
-    }
-
-    private void logCommit(Replica replica) {
-        Position committed = replica.committed();
-        committed.hash().write(begin());
-        append(LogRecord.Kind.COMMIT, replica, committed.index());
-        replica.loggedCommit = committed.index();
     }
 
     @Override
@@ -217,14 +133,15 @@ public final class LogStore implements Store {
 
     @Override
     public long synced() {
-        return log.synced();
+        return intake.synced();
     }
 
     /** Counts memtables that are overdue too, so that an index that falls behind slows the writes. */
     @Override
     public long backlogBytes() {
+        long waiting = intake.waitingBytes();
         long synced = log.synced();
-        return log.tail() - synced + indexer.index.overdueBytes();
+        return waiting + log.tail() - synced + index.overdueBytes();
     }
 
     @Override
@@ -239,32 +156,38 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable Slot slot(int shard, long index) {
+        intake.settle(shard);
         Location location = lookups.locate(shard, index);
         return location == null ? null : new Slot(location.position(), location.owner());
     }
 
     @Override
     public Head head(int shard, Id128 streamKey) {
+        intake.settleCommits(shard);
         return lookups.head(shard, streamKey);
     }
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
+        intake.settleCommits(shard);
         return lookups.findVersion(shard, streamKey, version);
     }
 
     @Override
     public long findEvent(int shard, Id128 eventKey) {
+        intake.settleCommits(shard);
         return lookups.findEvent(shard, eventKey);
     }
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
+        intake.settle(shard);
         return lookups.entry(shard, index);
     }
 
     @Override
     public @Nullable Run run(int shard, long index) {
+        intake.settle(shard);
         return lookups.run(shard, index);
     }
 
@@ -286,11 +209,8 @@ public final class LogStore implements Store {
         }
         closed = true;
         background.stop();
-        for (Replica replica : catalog.replicas()) {
-            if (replica.loggedCommit < replica.committed().index()) {
-                logCommit(replica);
-            }
-        }
+        intake.writeNow(recorder::logCommits);
+        intake.flush();
         try (disk) {
             log.close();
             background.close();

@@ -114,7 +114,7 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
             boolean merging = from.tables().isEmpty();
             try {
                 for (boolean more = true; more;) {
-                    more = indexer.persistStep(0) || (merging && indexer.mergeStep());
+                    more = indexer.persistStep(0, () -> true) || (merging && indexer.mergeStep(() -> true));
                 }
             } catch (Disk.FullException e) {
                 // The memtables stay in memory, and are written once there is room.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Snapshot(Catalog.Image catalog, List<TableLayout> tables, List<Segment> segments) {
     static final String FILE = "snapshot";
     /** Of the snapshot and the index files. With any other, they are rebuilt. */
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     void save(Disk disk, Identity identity) throws IOException {
         WireWriter out = new WireWriter().i64(identity.secret()).u8(FORMAT);

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that one node keeps: all its shards in one shared log, and indexes derived from it.
  *
- * <p>The event loop is the only writer, and a write never waits for the disk. Writes become durable in order: after a
+ * <p>The event loop is the only writer, and a write only joins a queue. Writes become durable in order: after a
  * crash the store holds some prefix of them, which includes all that {@link #synced()} covered. Lookups and reads are
  * safe from any thread, see writes at once, and never return bytes that fail their check. A lookup that
- * meets a damaged index throws {@link DamagedException} with index 0 and the store fails; a restart rebuilds the index.
+ * meets index damage that cannot be mended throws {@link DamagedException} with index 0 and the store fails; a restart rebuilds the index.
  */
 public interface Store extends AutoCloseable {
     /** Whether writes can be made durable. */

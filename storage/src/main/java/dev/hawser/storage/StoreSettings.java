@@ -33,6 +33,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
                 share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600);
     }
 
+    /** How many rows of an index file are written and synced at a time. */
+    public int indexStepRows() {
+        return Math.min(4 * memtableEvents, 8 * KIB);
+    }
+
     private static int share(long budget, int divisor, int least, int most) {
         return Integer.highestOneBit(Math.clamp(budget / divisor, least, most));
     }

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.storage.disk.Disk;
@@ -15,6 +17,8 @@ import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -208,8 +212,51 @@ class DamageTest {
     }
 
     @Test
-    void anIndexThatRotsUnderARunningStoreFailsItAndARestartRebuildsIt() throws IOException {
-        node.files("index-").forEach(name -> node.disk.flipBit(name, 0, 0));
+    void aFlippedBitAnywhereInAnIndexFileIsMendedUnderARunningStore() {
+        String name = node.files("index-").stream()
+                .max(Comparator.comparingInt(file -> node.disk.contents(file).length)).orElseThrow();
+        byte[] sound = node.disk.contents(name);
+        int mended = 0;
+        for (int at = 0; at < sound.length; at += 37) {
+            node.disk.flipBit(name, at, at % 8);
+            assertIndexed();
+            if (Arrays.equals(sound, node.disk.contents(name))) {
+                mended++;
+            } else {
+                node.disk.flipBit(name, at, at % 8); // No answer rests on parity or padding.
+            }
+        }
+        assertTrue(mended > sound.length / 37 * 3 / 4, mended + " of " + sound.length / 37);
+        assertEquals(Store.Health.OK, node.store.health());
+    }
+
+    @Test
+    void aMergeMendsItsInputs() {
+        node.files("index-").forEach(name -> node.disk.flipBit(name, node.disk.contents(name).length / 3, 0));
+        while (log.size() < 450) {
+            append(300);
+            node.store.commit(0, log.size());
+            node.settle();
+        }
+        assertIndexed();
+        assertEquals(Store.Health.OK, node.store.health());
+    }
+
+    private void assertIndexed() {
+        for (Run run : log) {
+            Entry entry = run.first();
+            assertEquals(entry.position(), node.store.slot(0, entry.index()).position());
+            assertEquals(entry.index(), node.store.findVersion(0, Runs.streamKey("s"), entry.index()));
+            assertEquals(entry.index(), node.store.findEvent(0, ((Batch) entry.body()).draft().eventKeys().getFirst()));
+        }
+    }
+
+    @Test
+    void anIndexThatRotsBeyondItsParityFailsTheStoreAndARestartRebuildsIt() throws IOException {
+        for (String name : node.files("index-")) {
+            node.disk.flipBit(name, 0, 0);
+            node.disk.flipBit(name, Disk.SECTOR_BYTES, 1);
+        }
         assertEquals(0, assertThrows(DamagedException.class,
                 () -> IntStream.rangeClosed(1, 200).forEach(index -> node.store.slot(0, index))).index());
         assertEquals(Store.Health.FAILED, node.store.health());

@@ -64,6 +64,24 @@ class DiskTroubleTest {
     }
 
     @Test
+    void lookupsSeeWritesThatTheWriterHasNotReached() {
+        appendAndCommit(0);
+        append(1);
+        append(0);
+        Position second = last.get(0);
+        append(0);
+        node.store.commit(0, 2);
+        assertEquals(new Store.Head(2, 2), node.store.head(0, Runs.streamKey("s")));
+        assertEquals(last.get(1), node.store.entry(1, 1).position());
+
+        Run replacement = Runs.of(0, 2, second, List.of(runs.batch("s", 3, 2, 10)));
+        node.store.append(replacement);
+        node.store.commit(0, 3);
+        assertEquals(new Store.Head(4, 3), node.store.head(0, Runs.streamKey("s")));
+        assertEquals(replacement.last().position(), node.store.slot(0, 3).position());
+    }
+
+    @Test
     void aFailedSyncIsNeverRetried() {
         appendAndCommit(0);
         long before = node.store.synced();

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes memtables to files, and merges files of one level into one of the next. One thread at a time. */
@@ -29,6 +30,7 @@ public final class IndexFiles {
     private final int stepRows;
     /** By level. The lowest goes first, since it removes the most files for the least work. */
     private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
+    private @Nullable TableBuilder writing;
     private long nextId;
 
     public IndexFiles(Disk disk, DiskState state, Index index, long secret, StoreSettings settings) {
@@ -37,7 +39,7 @@ public final class IndexFiles {
         this.index = index;
         this.secret = secret;
         mergeWidth = settings.mergeWidth();
-        stepRows = Math.min(4 * settings.memtableEvents(), 64 << 10);
+        stepRows = settings.indexStepRows();
     }
 
     /** Opens a snapshot's files, deletes all others, and checks the newest {@code checkBytes} through. */
@@ -65,12 +67,12 @@ public final class IndexFiles {
         return index.tables().stream().map(table -> table.layout).toList();
     }
 
-    /** Deletes the files that neither a snapshot, nor the index, nor a merge under way needs. */
+    /** Deletes the files that neither a snapshot, nor the index, nor a step under way needs. */
     public void deleteAllBut(List<TableLayout> snapshot) throws IOException {
         Set<String> needed = new HashSet<>();
         snapshot.forEach(layout -> needed.add(layout.name()));
         layouts().forEach(layout -> needed.add(layout.name()));
-        merges.values().forEach(merge -> needed.add(merge.builder.layout.name()));
+        builders().forEach(builder -> needed.add(builder.layout.name()));
         for (String name : disk.list()) {
             if (TableLayout.isTableName(name) && !needed.contains(name)) {
                 disk.delete(name);
@@ -78,19 +80,32 @@ public final class IndexFiles {
         }
     }
 
-    /** Moves the oldest frozen memtable to a file. If the disk is full, nothing has changed. */
-    public void write(Memtable memtable) throws IOException {
+    /**
+     * Takes the oldest frozen memtable a little further into a file, and returns whether it is there. If the disk is
+     * full, the next call starts again.
+     */
+    public boolean stepWrite(Memtable memtable) throws IOException {
         List<Table> tables = new ArrayList<>(index.tables());
         if (!memtable.isEmpty()) {
-            TableBuilder builder = start(0, memtable::count, section -> sortedRows(memtable, section));
-            Table table = null;
-            while (table == null) {
-                table = step(builder);
+            TableBuilder builder = writing;
+            if (builder == null) {
+                builder = start(0, memtable::count, section -> sortedRows(memtable, section));
+            }
+            writing = null; // A step that fails abandons its builder.
+            Table table = step(builder);
+            if (table == null) {
+                writing = builder;
+                return false;
             }
             tables.addFirst(table);
         }
         index.replace(tables, memtable);
         index.prepareSpare();
+        return true;
+    }
+
+    private List<TableBuilder> builders() {
+        return Stream.concat(Stream.ofNullable(writing), merges.values().stream().map(Merge::builder)).toList();
     }
 
     private static TableBuilder.Rows sortedRows(Memtable memtable, Section section) {
@@ -161,8 +176,8 @@ public final class IndexFiles {
 
     public void close() throws IOException {
         index.tables().forEach(Table::close);
-        for (Merge merge : merges.values()) {
-            merge.builder.abandon();
+        for (TableBuilder builder : builders()) {
+            builder.abandon();
         }
     }
 }

@@ -76,7 +76,7 @@ public record RunSummary(long firstIndex, int entries, long[] words) {
     }
 
     /** The most rows that it adds to any one section. */
-    int rows() {
+    public int rows() {
         return Math.max(entries, events());
     }
 

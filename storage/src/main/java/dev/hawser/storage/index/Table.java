@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** One index file, which never changes. It is mapped, so the operating system's cache decides what stays in memory. */
 final class Table {
     final TableLayout layout;
+    final Parity parity;
     private final Disk.Mapping mapping;
     private final TableSection[] sections;
 
@@ -16,8 +17,9 @@ final class Table {
             throw new IndexDamagedException(layout.name());
         }
         mapping = disk.map(layout.name());
+        parity = new Parity(disk, layout, mapping.bytes());
         sections = new TableSection[Section.ALL.size()];
-        Arrays.setAll(sections, i -> new TableSection(layout, Section.ALL.get(i), mapping.bytes(), secret));
+        Arrays.setAll(sections, i -> new TableSection(layout, Section.ALL.get(i), mapping.bytes(), parity, secret));
     }
 
     TableSection section(Section section) {

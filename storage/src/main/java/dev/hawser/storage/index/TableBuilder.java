@@ -14,6 +14,8 @@ final class TableBuilder {
         boolean copyNext(SectionWriter writer) throws IOException;
     }
 
+    private static final int STRIPES_PER_STEP = 32;
+
     final TableLayout layout;
     private final Disk disk;
     private final long secret;
@@ -22,6 +24,9 @@ final class TableBuilder {
     private final Iterator<Section> sections = Section.ALL.iterator();
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
+    /** Once all rows are written. */
+    private @Nullable Table table;
+    private long stripesDone;
 
     TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source) throws IOException {
         this.disk = disk;
@@ -53,15 +58,28 @@ final class TableBuilder {
         return null;
     }
 
-    private Table finish() throws IOException {
-        output.resize(layout.fileBytes());
+    private @Nullable Table finish() throws IOException {
+        if (table == null) {
+            output.resize(layout.fileBytes());
+            table = new Table(disk, layout, secret);
+        }
+        long end = Math.min(table.parity.stripes(), stripesDone + STRIPES_PER_STEP);
+        while (stripesDone < end) {
+            table.parity.write(stripesDone++, output);
+        }
         output.sync();
+        if (stripesDone < table.parity.stripes()) {
+            return null;
+        }
         output.close();
         disk.syncFolder();
-        return new Table(disk, layout, secret);
+        return table;
     }
 
     void abandon() throws IOException {
+        if (table != null) {
+            table.close();
+        }
         output.close();
         disk.delete(layout.name());
     }

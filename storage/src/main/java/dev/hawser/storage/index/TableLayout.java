@@ -48,8 +48,13 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
         return Math.ceilDiv(end, BUCKET_BYTES) * BUCKET_BYTES;
     }
 
-    long fileBytes() {
+    /** Where the sections end, and their {@link Parity} begins. */
+    long sectionBytes() {
         return endOf(Section.ALL.getLast());
+    }
+
+    long fileBytes() {
+        return sectionBytes() + Parity.bytesFor(sectionBytes());
     }
 
     static int groupBytes(Section section) {

@@ -7,10 +7,11 @@ import java.nio.ByteOrder;
 
 /** One section of a mapped index file. No answer rests on a word that has not passed its check. */
 final class TableSection {
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final String file;
     private final MemorySegment bytes;
+    private final Parity parity;
     private final long seed;
     private final int rowWords;
     private final boolean hasVersion;
@@ -20,7 +21,8 @@ final class TableSection {
     private final long rowsAt;
     private final long rows;
 
-    TableSection(TableLayout layout, Section section, MemorySegment bytes, long secret) {
+    TableSection(TableLayout layout, Section section, MemorySegment bytes, Parity parity, long secret) {
+        this.parity = parity;
         this.bytes = bytes;
         file = layout.name();
         seed = layout.seed(secret);
@@ -61,15 +63,20 @@ final class TableSection {
             }
         }
         // The search read unchecked rows, but the two on either side of where it stopped prove the result.
-        if (low < end) {
-            checkGroupOf(low);
+        if ((low < end && !isAfter(checkedRow(low), first, second, version))
+                || (low > start && isAfter(checkedRow(low - 1), first, second, version))) {
+            return search(bucket, first, second, version, row); // One has been mended since it misled the search.
         }
         if (low == start) {
             return false;
         }
-        checkGroupOf(low - 1);
         copy(low - 1, row);
         return row[0] == first && row[1] == second;
+    }
+
+    private long checkedRow(long row) {
+        checkGroupOf(row);
+        return rowAt(row);
     }
 
     private boolean isAfter(long at, long first, long second, long version) {
@@ -122,13 +129,17 @@ final class TableSection {
     }
 
     private void check(long at, int words) {
+        if (!isSound(at, words) && !parity.mend(at, words + 1, () -> isSound(at, words))) {
+            throw new IndexDamagedException(file);
+        }
+    }
+
+    private boolean isSound(long at, int words) {
         long check = seed + at;
         for (int word = 0; word < words; word++) {
             check = Checksums.fold(check, word(at, word));
         }
-        if (check != word(at, words)) {
-            throw new IndexDamagedException(file);
-        }
+        return check == word(at, words);
     }
 
     private long word(long at, int word) {

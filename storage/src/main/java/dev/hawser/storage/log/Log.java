@@ -18,17 +18,23 @@ public final class Log {
     private final GroupQueue queue;
     private final SegmentWriter segments;
     private final SerialTask task;
+    private final Runnable beforeWrite;
     private final Runnable onSynced;
     private volatile boolean choresAreDue = true;
     // Only the writer's steps use these.
     private @Nullable Group written;
     private boolean waitingForSpace;
 
-    /** {@code start} is what {@link LogScan} returned. */
-    public Log(LogFiles files, long start, StoreSettings settings, DiskState state, Executor writer, Runnable onSynced)
+    /**
+     * @param start what {@link LogScan} returned
+     * @param beforeWrite run by the writer before it looks for a group; it may append and flush
+     */
+    public Log(LogFiles files, long start, StoreSettings settings, DiskState state, Executor writer,
+            Runnable beforeWrite, Runnable onSynced)
             throws IOException {
         this.files = files;
         this.state = state;
+        this.beforeWrite = beforeWrite;
         this.onSynced = onSynced;
         buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
         reader = new LogReader(files, buffer, Math.clamp(settings.cacheBytes() >> 12, 16, 1 << 16));
@@ -55,6 +61,11 @@ public final class Log {
             task.wake();
         }
         return ticket;
+    }
+
+    /** Has the writer take a step. */
+    public void wake() {
+        task.wake();
     }
 
     /** Does the writer's work on this thread, before the first flush or after the last. */
@@ -85,9 +96,13 @@ public final class Log {
         if (state.hasFailed()) {
             return false;
         }
+        Group unsynced = written;
+        if (unsynced == null) {
+            beforeWrite.run();
+        }
         try {
-            if (written != null) {
-                sync(written);
+            if (unsynced != null) {
+                sync(unsynced);
             } else if (choresAreDue) {
                 choresAreDue = false;
                 waitingForSpace = false;
@@ -98,7 +113,7 @@ public final class Log {
         } catch (Disk.FullException e) {
             waitingForSpace = !state.ranOutOfSpace();
         }
-        return choresAreDue || written != null || (!waitingForSpace && queue.hasRequest());
+        return unsynced != null || choresAreDue || written != null || (!waitingForSpace && queue.hasRequest());
     }
 
     private void write() throws IOException {

@@ -22,6 +22,8 @@ final class SegmentWriter {
     private final ByteBuffer zeros;
     private final ByteBuffer labelBlock;
     private @Nullable Open open;
+    /** A moving average of the groups' sizes. */
+    private long usualBytes;
 
     /** The segment being written. */
     private static final class Open {
@@ -54,9 +56,10 @@ final class SegmentWriter {
         long offset = files.offset(open.segment, group.start());
         long length = group.end() - group.start();
         long end = offset + length;
-        // A sync of new blocks also syncs the file system's journal. A small write therefore takes zeros along, and
-        // the next small ones land on blocks that exist. For a large write the zeros would cost more than they save.
-        if (end > open.filledTo && length <= zeroAheadBytes / 8 && !state.isShortOfSpace()) {
+        usualBytes += (length - usualBytes) / 16;
+        // A sync of new blocks also syncs the file system's journal. While writes are small, one therefore takes zeros
+        // along, and the next land on blocks that exist. Among large writes the zeros would cost more than they save.
+        if (end > open.filledTo && Math.max(length, usualBytes) <= zeroAheadBytes / 8 && !state.isShortOfSpace()) {
             for (long to = Math.min(end + zeroAheadBytes, open.segment.fileBytes()); end < to;) {
                 int piece = (int) Math.min(to - end, zeros.capacity());
                 bytes.add(zeros.slice(0, piece));

@@ -1,0 +1,33 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard's committed entries say about an append. It holds for as long as the shard commits nothing more, so it
+ * can be looked up before the append reaches the loop.
+ *
+ * @param committed the shard's commit before the lookups began
+ * @param repeatAt the index of an entry that has one of the append's event ids, or 0
+ */
+record Precedents(long committed, long version, long repeatAt) {
+    static Precedents of(Store store, HostedShard shard, Draft draft) {
+        long committed = shard.committed();
+        long repeatAt = 0;
+        for (int i = 0; repeatAt == 0 && i < draft.eventKeys().size(); i++) {
+            repeatAt = store.findEvent(shard.id, draft.eventKeys().get(i));
+        }
+        return new Precedents(committed, store.head(shard.id, draft.streamKey()).version(), repeatAt);
+    }
+
+    /** From any thread. Damage is left for the loop to find. */
+    static @Nullable Precedents ahead(Store store, HostedShard shard, Draft draft) {
+        try {
+            return of(store, shard, draft);
+        } catch (DamagedException e) {
+            return null;
+        }
+    }
+}

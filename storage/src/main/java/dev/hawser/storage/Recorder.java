@@ -1,0 +1,159 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.Patches;
+import dev.hawser.wire.WireWriter;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns writes into log records, and keeps the catalog and the memtable in step. {@link Intake} calls it, in turn. */
+final class Recorder {
+    private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
+
+    private final Log log;
+    private final Patches patches;
+    private final Catalog catalog;
+    private final Indexer indexer;
+    private final Background background;
+    private final StoreSettings settings;
+    private final BiConsumer<Replica, RunSummary> indexRun = this::index;
+    private WireWriter scratch = new WireWriter();
+    private long frozenAt;
+
+    Recorder(Log log, Patches patches, Recovery recovered, Background background, StoreSettings settings) {
+        this.log = log;
+        this.patches = patches;
+        this.background = background;
+        this.settings = settings;
+        catalog = recovered.catalog();
+        indexer = recovered.indexer();
+        frozenAt = indexer.snapshotAddress();
+    }
+
+    /** Makes durable what the start has found. */
+    void open(Recovery recovered) {
+        if (!recovered.holes().ranges().isEmpty()) {
+            recovered.holes().write(begin());
+            log.append(scratch, LogRecord.Kind.LOSS, 0, 0, 0);
+        }
+        log.flushHere();
+        if (recovered.needsSnapshot()) {
+            freeze(null);
+        }
+    }
+
+    void append(Run run) {
+        if (log.tail() - frozenAt >= settings.replayBytes()) {
+            freeze(null);
+        }
+        Replica replica = catalog.findOrCreate(run.shard());
+        Invariant.check(replica.canTake(run.first()), "a run follows the commit or an uncommitted run");
+        int[] offsets = RunCodec.encode(run, scratch);
+        replica.loggedCommit = replica.committed().index();
+        long address = append(LogRecord.Kind.RUN, replica, replica.loggedCommit);
+        catalog.add(replica, RunSummary.of(run, address, offsets), address + scratch.size());
+    }
+
+    void save(int shard, Promise promise) {
+        Replica replica = catalog.findOrCreate(shard);
+        promise.write(begin());
+        replica.promised(append(LogRecord.Kind.PROMISE, replica, 0));
+    }
+
+    void commit(int shard, long index) {
+        Replica replica = catalog.replica(shard);
+        if (replica != null) {
+            replica.commit(index, indexRun);
+        }
+        Invariant.check(index <= (replica == null ? 0 : replica.committed().index()), "a commit is the end of a run");
+    }
+
+    private void index(Replica replica, RunSummary run) {
+        if (!indexer.index.hasRoomFor(run)) {
+            freeze(run);
+        }
+        indexer.index.add(replica.incarnation, run);
+        background.onIndexed(run);
+    }
+
+    /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
+    private void freeze(@Nullable RunSummary next) {
+        frozenAt = log.boundary();
+        indexer.freeze(next, catalog.image(frozenAt));
+        log.flush();
+        background.wake();
+    }
+
+    void drop(int shard) {
+        Replica replica = catalog.replica(shard);
+        if (replica != null) {
+            begin();
+            append(LogRecord.Kind.DROP, replica, 0);
+            catalog.drop(shard);
+        }
+    }
+
+    void addNote(byte[] note) {
+        int number = catalog.noteCount();
+        catalog.putNote(number, log.append(begin().bytes(note), LogRecord.Kind.NOTE, 0, 0, number));
+    }
+
+    /** Puts a good copy in place of the run at an address. It touches no log, so it need not wait its turn. */
+    void patch(long address, Run run) {
+        WireWriter out = new WireWriter();
+        RunCodec.encode(run, out);
+        int incarnation = Objects.requireNonNull(catalog.replica(run.shard())).incarnation;
+        LogRecord.finish(out, address, LogRecord.Kind.RUN, run.shard(), incarnation, 0);
+        patches.add(address, out.toBytes());
+        background.wake();
+    }
+
+    void tick() {
+        for (Replica replica : catalog.replicas()) {
+            // A busy shard's next run carries its commit, so only one that has waited a whole tick needs a record.
+            if (replica.loggedCommit < replica.commitAtLastTick) {
+                logCommit(replica);
+            }
+            replica.commitAtLastTick = replica.committed().index();
+        }
+        if (background.reclaimer.takeSnapshotRequest() || log.tail() - frozenAt >= settings.replayBytes()) {
+            freeze(null);
+        }
+        if (scratch.array().length > MOST_KEPT_SCRATCH_BYTES) {
+            scratch = new WireWriter();
+        }
+        log.tick();
+        background.tick();
+    }
+
+    /** Records every commit that the log lacks. */
+    void logCommits() {
+        for (Replica replica : catalog.replicas()) {
+            if (replica.loggedCommit < replica.committed().index()) {
+                logCommit(replica);
+            }
+        }
+    }
+
+    private void logCommit(Replica replica) {
+        Position committed = replica.committed();
+        committed.hash().write(begin());
+        append(LogRecord.Kind.COMMIT, replica, committed.index());
+        replica.loggedCommit = committed.index();
+    }
+
+    private WireWriter begin() {
+        return LogRecord.begin(scratch);
+    }
+
+    private long append(LogRecord.Kind kind, Replica replica, long number) {
+        return log.append(scratch, kind, replica.shard, replica.incarnation, number);
+    }
+}
