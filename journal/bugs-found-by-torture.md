@@ -10,7 +10,7 @@ and committed it before it read them. No run below broke a safety promise. What 
 | Mass elections never ended when CPU was short | 15 nodes with 4,096 shards on 8 shared cores: 51 shards had a leader after 97 s. A plain `cluster up` did the same. | The backoff lived in an object that was made anew at each term, so elections timed each other out for ever. | Fixed. Backoff by term alone took 2,048 shards on 4 shared cores from never (terms 8 to 33) to 118 s; the fix also limits campaigns per node. |
 | A rotation and 300 moves crawled beside two late nodes | Scenario `moves`, seed 1: the moves took 115 s, the rotation passed its 60 s, and the client gave up on 526 appends. | Leadership kept going back to the late nodes, which then lost it. The first guess, too few cores, was not enough: it failed with more. | Fixed: a lagging node stands aside. The same seed then passed: moves 9.5 s, rotation 17.1 s, no client error, longest stall 2.1 s, 2,421 misrouted frames counted. |
 | Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Catch-up is now paced; see [the second check](#a-second-check). |
-| Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Open when these runs ended. Nothing was lost. |
+| Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Such a seal now counts as `unknown_authority`; see [the review](trust-gaps.md). |
 | A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | Torture asks again; the client is unchanged. |
 
 The simulator and `bench` found safety bugs that these runs did not, such as the one in
@@ -68,7 +68,7 @@ election, and both followers refused entry 8 as `unordered_roster`, 448 times. B
 only from a checkpoint, which needed a commit past entry 8. No safety check fired, and the data shard kept its leader.
 Fixed afterwards in 9a5ab94: the directory's leader changes its own roster only on a version that a majority has stored.
 The 5,000 seeds of that batch then passed, as did `torture --seconds 100 --seed 9101 --nodes 7` (23 faults). A change to
-the code can give a seed another story, and this fault has no scripted test yet.
+the code can give a seed another story, so `theDirectoryOutlivesTheOnlyCopyOfAnOrder...` scripts it.
 
 | Longest stall, ms | 9001 | 9002 | 9003 | 9004 |
 |---|---|---|---|---|

@@ -45,7 +45,7 @@ groups:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
           description: "Grow it, or add nodes and run `hawser shards rebalance`."
       - alert: HawserForgedFrames
-        expr: increase(hawser_frames_rejected_total{reason=~"bad_signature|wrong_cluster|wrong_shard|broken_chain|false_ack|conflict|equivocation|malformed"}[10m]) > 0
+        expr: increase(hawser_frames_rejected_total{reason=~"bad_signature|wrong_cluster|wrong_shard|false_ack|equivocation|malformed"}[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} rejected frames as {{ $labels.reason }}."

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** One request on its way to an answer, over however many attempts. Once submitted, only its lane touches it. */
 final class Call {
     static final int NO_SHARD = -1;
+    /** As a hint: any node but the one that last gave routes. */
+    static final int ANOTHER_WITNESS = -1;
 
     final Request request;
     /** The only node that may answer, or 0. */

@@ -54,7 +54,7 @@ final class Lookups {
             return false;
         }
         if (due) {
-            refresh(call, 0, ROUTINE_NANOS);
+            refresh(call, Call.ANOTHER_WITNESS, ROUTINE_NANOS);
         }
         if (call.shard != Call.NO_SHARD || call.pinned != 0) {
             return true;
@@ -75,7 +75,7 @@ final class Lookups {
 
     /** A call is getting nowhere, which stale routes could explain. */
     void stuck(Call call) {
-        refresh(call, 0, WHEN_STUCK_NANOS);
+        refresh(call, Call.ANOTHER_WITNESS, WHEN_STUCK_NANOS);
     }
 
     private boolean locate(Call call, String tenant, String stream) {
@@ -138,10 +138,20 @@ final class Lookups {
                 && shared.options().routes() == null) {
             refreshing = true;
             refreshedAt = now;
-            Call call = new Call(new Request.Routes(cause.request.key()), 0, 0, REFRESH_TIMEOUT_NANOS,
-                    reply -> refreshing = false);
-            call.hint = node;
-            lane.begin(call);
+            Request request = new Request.Routes(cause.request.key());
+            ask(request, node, () -> {
+                if (topology.witnesses.disputed()) {
+                    ask(request, Call.ANOTHER_WITNESS, () -> refreshing = false);
+                } else {
+                    refreshing = false;
+                }
+            });
         }
+    }
+
+    private void ask(Request request, int node, Runnable then) {
+        Call call = new Call(request, 0, 0, REFRESH_TIMEOUT_NANOS, reply -> then.run());
+        call.hint = node;
+        lane.begin(call);
     }
 }

@@ -102,7 +102,7 @@ final class Router implements Link.Observer {
         }
         call.attemptEnded(link, true);
         if (reply instanceof Reply.Routes routes) {
-            topology.learn(routes);
+            topology.hear(link.node(), routes);
         } else if (reply instanceof Reply.Located located && call.request instanceof Request.Locate locate) {
             locations.put(new Locations.Name(locate.key(), locate.tenant()), located.shards());
         } else if (call.isAppend() && call.pinned == 0) {

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one lane believes about the cluster, all of it hints, and so which node a call should try next. */
 final class Topology {
+    /** Requests for a second opinion, after which the seeds that the first routes retire are asked too. */
+    private static final int TRIES_TO_CONFIRM = 3;
+
+    final Witnesses witnesses = new Witnesses();
     private final Shared shared;
     private final EventLoop loop;
     private final Link.Observer observer;
@@ -30,6 +34,7 @@ final class Topology {
     private List<List<Integer>> members = List.of();
     private int[] leaders = new int[0];
     private long version = -1;
+    private int opinionsSought;
 
     Topology(Shared shared, EventLoop loop, Link.Observer observer) {
         this.shared = shared;
@@ -58,10 +63,22 @@ final class Topology {
         return link != null && link.usable();
     }
 
-    void learn(Reply.Routes routes) {
-        if (routes.version() <= version) {
-            return;
+    /** Takes a node's word for the routes. */
+    void hear(int node, Reply.Routes told) {
+        Reply.Routes believed = witnesses.hear(node, told);
+        if (believed != null) {
+            use(believed);
         }
+    }
+
+    /** Takes routes from this process's own copy of the directory. */
+    void learn(Reply.Routes routes) {
+        if (routes.version() > version) {
+            use(routes);
+        }
+    }
+
+    private void use(Reply.Routes routes) {
         version = routes.version();
         members = routes.shards();
         leaders = Arrays.copyOf(leaders, members.size());
@@ -112,9 +129,10 @@ final class Topology {
     /** The best node for a call that is not pinned, or null if none is fit; the call's setback then says why. */
     @Nullable
     Link choose(Call call) {
-        int favourite = call.hint != 0 ? call.hint : favourite(call);
+        Link link = call.hint == Call.ANOTHER_WITNESS
+                ? anotherWitness()
+                : links.get(call.hint != 0 ? call.hint : favourite(call));
         call.hint = 0;
-        Link link = links.get(favourite);
         if (link != null && link.usable()) {
             return link;
         }
@@ -149,6 +167,16 @@ final class Topology {
         return null;
     }
 
+    /** Only the seeds can show that the first routes were false, since those may name no honest node. */
+    private @Nullable Link anotherWitness() {
+        opinionsSought++;
+        boolean askSeeds = !witnesses.confirmed() && seeds.size() > 1;
+        List<Link> others = new ArrayList<>(askSeeds ? seeds : links.values());
+        Collections.shuffle(others);
+        return others.stream().filter(link -> link.node() != witnesses.last() && link.usable()).findFirst()
+                .orElse(null);
+    }
+
     private int favourite(Call call) {
         if (call.isAppend()) {
             return leaders[call.shard];
@@ -181,8 +209,11 @@ final class Topology {
 
     private CompletableFuture<NodeConnection> dial(Link link) {
         dialled.add(link);
+        boolean floorsInDoubt = !witnesses.confirmed() && opinionsSought > TRIES_TO_CONFIRM
+                && !links.containsValue(link);
         try {
-            return NodeConnection.open(loop, shared.tls().get(), link.address, link.node(), this::keyFloor,
+            return NodeConnection.open(loop, shared.tls().get(), link.address, link.node(),
+                    floorsInDoubt ? node -> 0 : this::keyFloor,
                     Link.GIVE_UP_MILLIS, link);
         } catch (IllegalArgumentException badAddress) {
             return CompletableFuture.failedFuture(badAddress);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.wire.WireReader;
 import io.netty.handler.ssl.SslContext;
 import java.util.Collections;
 import java.util.List;
@@ -158,6 +159,7 @@ class RoutingTest extends ClientFixture {
         cluster.node(1).keyFloor = 2;
         cluster.routesVersion = 2;
         client.atNode(2).routes();
+        client.atNode(3).routes();
         assertTrue(assertFails(ErrorCode.UNAVAILABLE, () -> client.call(1, "status", new byte[0])).getMessage()
                 .contains("retired key"));
         assertEquals(List.of(), cluster.got(Request.Call.class));
@@ -166,6 +168,41 @@ class RoutingTest extends ClientFixture {
         }
         cluster.node(1).useKey(2);
         assertEquals(2, client.append("t", "s", event("b")).version());
+    }
+
+    /** Node 4 holds no shard. Its routes have the highest version there is, and name only itself and two fictions. */
+    private void letNodeFourLie() {
+        List<Reply.NodeRoute> nodes = IntStream.of(4, 5, 6)
+                .mapToObj(id -> new Reply.NodeRoute(id, cluster.node(4).address, 0)).toList();
+        Reply lie = new Reply.Routes(WireReader.MAX_NUMBER, nodes, List.of(List.of(4)));
+        cluster.script = (node, request) -> node == 4 && request instanceof Request.Routes ? lie : null;
+    }
+
+    @Test
+    void oneNodesRoutesHideNoOtherNodeAndDoNotOutrankLaterOnes() {
+        client.append("t", "s", event("a"));
+        letNodeFourLie();
+        assertEquals(WireReader.MAX_NUMBER, client.atNode(4).routes().version());
+        assertEquals(2, client.append("t", "s", event("b")).version());
+        assertFalse(cluster.got(Request.Append.class).contains(4));
+
+        cluster.members = List.of(4);
+        cluster.routesVersion = 2;
+        cluster.leader = 0;
+        assertEquals(4, client.read("t", "s", ReadOptions.forward()).servedBy());
+    }
+
+    @Test
+    void twoSeedsOverruleTheOneThatGaveTheFirstRoutes() {
+        letNodeFourLie();
+        MockCluster.Script lying = cluster.script;
+        cluster.script = (node, request) -> node == 4 ? lying.answer(node, request) : refusal(ErrorCode.UNAVAILABLE);
+        try (HawserClient misled = HawserClient.connect(cluster.profile(1, 2, 4), PATIENT)) {
+            misled.locate("t");
+            assertFails(ErrorCode.BAD_REQUEST, () -> misled.call(1, "status", new byte[0]));
+            cluster.script = lying;
+            assertEquals(1, misled.append("t", "s", event("a")).version());
+        }
     }
 
     @Test

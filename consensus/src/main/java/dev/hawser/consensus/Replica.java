@@ -20,6 +20,7 @@ import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vouch;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -314,15 +315,16 @@ public final class Replica {
         observer.changed();
     }
 
-    /** Applies an operator's checked statement about the boot that drew {@code nonce}. Returns whether it applied. */
-    public boolean vouch(long nonce, boolean acceptLoss) {
-        if (acceptLoss && voice.standing() == Standing.BLANK) {
+    /** Applies an operator's checked statement about this boot, never seen before. Returns whether it applied. */
+    public boolean vouch(Vouch vouch) {
+        if (vouch.acceptLoss() && voice.standing() == Standing.BLANK) {
             save(promise.withBlank(false));
             speakAs(new Voice(voice.nonce(), Standing.UNSURE));
             return true;
         }
-        if (!acceptLoss && voice.standing() == Standing.UNSURE && voice.nonce() == nonce) {
-            speakAs(new Voice(nonce, Standing.VOUCHED));
+        if (!vouch.acceptLoss() && (voice.standing() == Standing.UNSURE || voice.standing() == Standing.VOUCHED)) {
+            // A nonce that has lost its seat is never taken up again.
+            speakAs(new Voice(voice.nonce() == vouch.boot() ? vouch.boot() : vouch.nonce(), Standing.VOUCHED));
             return true;
         }
         return false;

@@ -26,8 +26,19 @@ public sealed interface Change {
     /** Orders the node's shards elsewhere, while it goes on serving them. */
     record DrainNode(int node) implements Change {}
 
-    /** Retires all the node's keys at once, and orders its shards elsewhere. */
-    record RemoveNode(int node) implements Change {}
+    /**
+     * Retires all the node's keys at once, and orders its shards elsewhere.
+     *
+     * @param checkedAt the directory version at which the operator saw that every shard can spare the node
+     */
+    record RemoveNode(int node, long checkedAt) implements Change {
+        static final long FORCED = WireReader.MAX_NUMBER;
+
+        /** Whatever becomes of the node's shards. */
+        public static RemoveNode byForce(int node) {
+            return new RemoveNode(node, FORCED);
+        }
+    }
 
     /** Lets a drained or absent node be given shards again. */
     record RestoreNode(int node) implements Change {}
@@ -59,7 +70,7 @@ public sealed interface Change {
             case RevokeCredential c -> out.u8(3).i64(c.id());
             case AddNode c -> c.node().write(out.u8(4));
             case DrainNode c -> out.u8(5).number(c.node());
-            case RemoveNode c -> out.u8(6).number(c.node());
+            case RemoveNode c -> out.u8(6).number(c.node()).number(c.checkedAt());
             case RestoreNode c -> out.u8(7).number(c.node());
             case IssueKey c -> c.key().write(out.u8(8));
             case RetireKeys c -> out.u8(9).number(c.node()).number(c.floor());
@@ -78,7 +89,7 @@ public sealed interface Change {
             case 3 -> new RevokeCredential(in.i64());
             case 4 -> new AddNode(NodeSpec.read(in));
             case 5 -> new DrainNode(in.smallNumber());
-            case 6 -> new RemoveNode(in.smallNumber());
+            case 6 -> new RemoveNode(in.smallNumber(), in.number());
             case 7 -> new RestoreNode(in.smallNumber());
             case 8 -> new IssueKey(IssuedKey.read(in));
             case 9 -> new RetireKeys(in.smallNumber(), in.number());
@@ -99,7 +110,7 @@ public sealed interface Change {
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
             case AddNode c -> "add node " + c.node().id();
             case DrainNode c -> "drain node " + c.node();
-            case RemoveNode c -> "remove node " + c.node();
+            case RemoveNode c -> "remove node " + c.node() + (c.checkedAt() == RemoveNode.FORCED ? " by force" : "");
             case RestoreNode c -> "restore node " + c.node();
             case IssueKey c -> "issue key " + KeyRank.epoch(c.key().enrolment().rank()) + " to node "
                     + c.key().enrolment().node();

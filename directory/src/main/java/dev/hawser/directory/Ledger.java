@@ -110,7 +110,7 @@ final class Ledger {
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
                     case Change.AddNode c -> placed.add(c.node(), authority);
                     case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
-                    case Change.RemoveNode c -> placed.vacate(c.node(), NodeState.REMOVED);
+                    case Change.RemoveNode c -> placed.remove(c);
                     case Change.RestoreNode c -> placed.restore(c.node());
                     case Change.IssueKey c -> placed.issue(c.key(), cluster);
                     case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());

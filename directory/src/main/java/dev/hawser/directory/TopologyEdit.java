@@ -47,6 +47,28 @@ final class TopologyEdit {
         nodes.add(NodeEntry.joining(spec, authority, index));
     }
 
+    /**
+     * Only the operator can see which members are up and sure. That check holds unless another removal has overtaken
+     * it, and no check lets a shard be left with a majority removed.
+     */
+    void remove(Change.RemoveNode change) {
+        int id = member(change.node()).id();
+        if (change.checkedAt() != Change.RemoveNode.FORCED) {
+            for (NodeEntry other : nodes) {
+                require(!other.removed() || other.since() <= change.checkedAt(),
+                        () -> "node " + other.id() + " was removed meanwhile; run the command again");
+            }
+            require(placements.stream().map(Placement::current).allMatch(voters -> canSpare(voters, id)),
+                    () -> "without node " + id + ", a shard would have too few members left for a majority");
+        }
+        vacate(id, NodeState.REMOVED);
+    }
+
+    private boolean canSpare(List<Integer> voters, int id) {
+        return !voters.contains(id) || voters.stream().filter(voter -> voter != id && !nodes.get(voter - 1).removed())
+                .count() > voters.size() / 2;
+    }
+
     /** Takes a node out of service and orders its shards elsewhere. */
     void vacate(int id, NodeState state) {
         nodes.set(id - 1, member(id).withState(state, index));

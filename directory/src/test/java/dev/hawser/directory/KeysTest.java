@@ -39,7 +39,7 @@ class KeysTest {
         assertNull(cluster.run(cluster.nextAuthority()));
         IntStream.rangeClosed(1, 5).forEach(node -> cluster.commit(cluster.keyInUse(node, KeyRank.of(1, 2))));
         assertEquals(0, directory.authorityFloor());
-        assertNull(cluster.run(new Change.RemoveNode(6)));
+        assertNull(cluster.run(Change.RemoveNode.byForce(6)));
         assertEquals(1, directory.authorityFloor());
 
         assertFalse(directory.wantsReport(cluster.sign(cluster.order(List.of(cluster.tenant("a", 1))), 0)));

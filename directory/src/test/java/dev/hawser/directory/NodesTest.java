@@ -29,7 +29,7 @@ class NodesTest {
     void removalCutsOffAndReplacesInOneRecord() {
         int node = cluster.genesis.voters(Shards.DIRECTORY).getFirst();
         List<Integer> held = directory.hostedShards(node);
-        assertNull(cluster.run(new Change.RemoveNode(node)));
+        assertNull(cluster.run(Change.RemoveNode.byForce(node)));
         assertEquals(KeyRank.NONE_VALID, directory.keyFloor(node));
         assertEquals(Map.of(), directory.peersOf(node));
         assertTrue(directory.routes().shards().stream().noneMatch(members -> members.contains(node)));
@@ -43,6 +43,27 @@ class NodesTest {
         assertEquals("node " + node + " has been removed", cluster.run(new Change.RestoreNode(node)));
         assertNotNull(cluster.run(new Change.AddNode(TestCluster.spec(node, "z0"))));
         assertFalse(directory.wantsReport(cluster.keyInUse(node, 2)));
+    }
+
+    @Test
+    void aRemovalIsRefusedIfAnotherHasOvertakenItsCheck() {
+        List<Integer> voters = cluster.genesis.voters(0);
+        long checkedAt = directory.version();
+        assertNull(cluster.run(new Change.RemoveNode(voters.get(0), checkedAt)));
+        assertEquals("node " + voters.get(0) + " was removed meanwhile; run the command again",
+                cluster.run(new Change.RemoveNode(voters.get(1), checkedAt)));
+        assertNull(cluster.run(new Change.RemoveNode(voters.get(1), directory.version())));
+    }
+
+    @Test
+    void onlyForceRemovesAMajorityOfAShard() {
+        List<Integer> voters = cluster.genesis.voters(0);
+        voters.subList(0, 2).forEach(node -> assertNull(cluster.run(new Change.RemoveNode(node, directory.version()))));
+        int third = voters.get(2);
+        assertEquals("without node " + third + ", a shard would have too few members left for a majority",
+                cluster.run(new Change.RemoveNode(third, directory.version())));
+        assertFalse(cluster.topology().node(third).removed());
+        assertNull(cluster.run(Change.RemoveNode.byForce(third)));
     }
 
     @Test
@@ -110,7 +131,7 @@ class NodesTest {
 
     @Test
     void aCopyThatReplaysTheLogEndsTheSame() {
-        cluster.run(new Change.RemoveNode(3), new Change.DrainNode(4));
+        cluster.run(Change.RemoveNode.byForce(3), new Change.DrainNode(4));
         peersOf(1).forEach(peer -> cluster.commit(cluster.absence(1, peer)));
         cluster.settleAll();
         Directory copy = new Directory(Genesis.decode(cluster.genesis.encode()));

@@ -38,12 +38,12 @@ class OrderTest {
     @Test
     void aRefusedOrderChangesNothingAndIsAudited() {
         assertEquals("tenant a already exists",
-                cluster.run(cluster.tenant("a", 1), new Change.RemoveNode(1), cluster.tenant("a", 1)));
+                cluster.run(cluster.tenant("a", 1), Change.RemoveNode.byForce(1), cluster.tenant("a", 1)));
         assertNull(directory.tenant("a"));
         assertSame(cluster.genesis.topology(), cluster.topology());
         assertNull(cluster.run(cluster.tenant("b", 1)));
         assertEquals(0, directory.tenant("b").shards().first());
-        assertEquals(List.of("ada: create tenant a and 1 more; remove node 1", "ada: create tenant b"),
+        assertEquals(List.of("ada: create tenant a and 1 more; remove node 1 by force", "ada: create tenant b"),
                 directory.audit().map(line -> line.actor() + ": " + line.summary()).toList());
     }
 

@@ -93,7 +93,7 @@ class PlacementTest {
                         case 0 -> List.of(new Change.AddNode(TestCluster.spec(now.nodes().size() + 1, "z" + node % 3)));
                         case 1 -> Planner.move(now, Set.of(), 10, random.nextInt(48));
                         case 2 -> List.of(new Change.DrainNode(node));
-                        default -> List.of(new Change.RemoveNode(node));
+                        default -> List.of(Change.RemoveNode.byForce(node));
                     }));
             if (cluster.topology().placement(Shards.DIRECTORY).moving()) {
                 cluster.commit(cluster.settled(Shards.DIRECTORY));

@@ -21,6 +21,7 @@ import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,7 @@ public final class Engine {
     private final Lookout lookout;
     private final AtomicLong waitingFrameBytes = new AtomicLong();
 
+    private final Set<Long> vouchNonces = new HashSet<>();
     private volatile boolean founded;
 
     private long tickAt;
@@ -287,11 +289,14 @@ public final class Engine {
                 return Reply.Failure.of(ErrorCode.FORBIDDEN,
                         "the statement is not the current authority's, or not about this boot of this node");
             }
+            if (!vouchNonces.add(vouch.nonce())) {
+                return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
+            }
             shards.host.remember(vouch);
             liveness.peers(_ -> true).forEach(this::showVouch);
             long changed = 0;
             for (HostedShard shard : shards.all()) {
-                changed += shard.replica.vouch(boot, vouch.acceptLoss()) ? 1 : 0;
+                changed += shard.replica.vouch(vouch) ? 1 : 0;
             }
             return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
         });

@@ -198,6 +198,6 @@ final class ReplicaHost implements Host, Peers {
     @Override
     public boolean vouched(int node, long nonce) {
         Vouch vouch = vouches.get(node);
-        return vouch != null && vouch.boot() == nonce && boot(node) == nonce;
+        return vouch != null && vouch.boot() == boot(node) && (nonce == vouch.boot() || nonce == vouch.nonce());
     }
 }

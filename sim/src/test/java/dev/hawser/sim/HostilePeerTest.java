@@ -253,9 +253,9 @@ class HostilePeerTest {
             s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
                     append(s.forger.run(s.a.signer(), 0, end.term(), end, coup)));
             s.assertRejected(Rejection.BAD_SIGNATURE, liar, s.b,
-                    new Message.Vouched(Vouch.sign(s.world.cluster(), 0, liar.key(), s.e.node, 1, false)));
+                    new Message.Vouched(Vouch.sign(s.world.cluster(), 0, liar.key(), s.e.node, 1, 2, false)));
 
-            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(new Change.RemoveNode(s.a.node)));
+            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(Change.RemoveNode.byForce(s.a.node)));
             byte[] record = order.sign(s.world.cluster(), 0, liar.key());
             s.nodes.forEach(node -> node.boot().engine().submit(record));
             s.never(2 * SECOND, "a member's key gives an order",

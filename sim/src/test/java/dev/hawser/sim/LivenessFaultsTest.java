@@ -13,12 +13,15 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -174,6 +177,55 @@ class LivenessFaultsTest {
 
             List.of(s.a, s.b, s.c).forEach(node -> s.operator.vouch(node.boot(), false));
             assertEquals(x.version() + 1, s.commit().version());
+        });
+    }
+
+    @Test
+    void aReplicaThatLostItsSeatCanBeVouchedForWithoutARestartButNotByAnOldStatement() {
+        Stage.play(s -> {
+            Vouch old = s.operator.vouch(s.c.boot(), false);
+            s.run(10 * MILLI);
+            s.c.boot().pause(true);
+            Machine twin = s.world.addTwin(s.c);
+            twin.start();
+            s.until("the twin is sure", () -> s.replica(twin).voice().standing() == Standing.SURE);
+            s.world.scrap(twin);
+            s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack ack
+                    && ack.voice().standing() == Standing.UNSURE && ack.synced().equals(s.last(s.b)));
+            s.c.boot().pause(false);
+            s.until("C gives up its seat", () -> s.replica(s.c).voice().standing() == Standing.UNSURE);
+            s.isolate(s.d, s.e);
+
+            CompletableFuture<Reply> replayed = s.c.boot().engine().vouch(old);
+            assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);
+            assertRefused(replayed.join(), ErrorCode.FORBIDDEN);
+            s.operator.vouch(s.c.boot(), false);
+            s.commit(s.a, s.b, s.c);
+        });
+    }
+
+    /** The directory's followers learn orders only from its commits, which an entry that they refuse would stop. */
+    @Test
+    void theDirectoryOutlivesTheOnlyCopyOfAnOrderThatItsOwnRosterWouldFollow() {
+        Stage.play(s -> {
+            Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
+            Machine revoked = s.allBut(leader).getLast();
+            Stage.Dam deltas = s.dam((_, _, message) -> message instanceof Message.Deltas);
+            long rank = revoked.signer().enrolment().rank();
+            s.operator.revokeKey(revoked);
+            s.until("the leader alone has the order",
+                    () -> leader.boot().engine().directory().keyFloor(revoked.node) > rank);
+            s.never(3 * SECOND, "its roster rests on that order",
+                    () -> leader.boot().engine().replica(DIRECTORY).chain()
+                            .roster().member(revoked.node).keyFloor() > rank);
+
+            Message.Deltas lost = (Message.Deltas) deltas.held.getLast().message();
+            s.nodes.forEach(Machine::cutPower);
+            s.flipBits(leader, Stage.find(leader, lost.deltas().getLast().checkpoint().seals().getFirst().signature()));
+            deltas.remove();
+            s.nodes.forEach(Machine::start);
+            s.until("the order is published again", () -> s.allBut(revoked).stream()
+                    .allMatch(node -> node.boot().engine().directory().keyFloor(revoked.node) > rank));
         });
     }
 }

@@ -23,6 +23,7 @@ import dev.hawser.directory.Order;
 import dev.hawser.directory.Planner;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Rejections;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
@@ -168,7 +169,7 @@ class MembershipFaultsTest {
             Call x = s.send(s.a, s.newAppend());
             List<CompletableFuture<Reply>> removals = s.allBut(s.a).stream()
                     .map(node -> s.a.boot().engine().submit(s.operator.sign(new Order(Id128.random(s.world.dice), "", 0,
-                            List.of(new Change.RemoveNode(node.node))))))
+                            List.of(Change.RemoveNode.byForce(node.node))))))
                     .toList();
             s.commit(s.b, s.c, s.d, s.e);
             assertRefused(s.await(x), ErrorCode.OUTCOME_UNKNOWN);
@@ -178,7 +179,7 @@ class MembershipFaultsTest {
             s.settle();
             assertEquals(5, s.world.history.directory().topology().members().size());
 
-            s.operator.order(new Change.RemoveNode(s.e.node));
+            s.operator.order(Change.RemoveNode.byForce(s.e.node));
             s.settle();
             s.nodes.forEach(Machine::cutPower);
             s.nodes.forEach(Machine::start);
@@ -248,7 +249,7 @@ class MembershipFaultsTest {
             s.assertRejected(Rejection.NOT_MEMBER, s.nodes.get(5).signer(), s.b, fetch);
 
             Position end = s.last(s.a);
-            s.operator.order(new Change.RemoveNode(s.a.node));
+            s.operator.order(Change.RemoveNode.byForce(s.a.node));
             s.until("B knows", () -> s.b.boot().engine().directory().keyFloor(s.a.node) == KeyRank.NONE_VALID);
             Run run = s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM));
             for (Message message : List.of(resign, fetch, new Message.Pull(0),
@@ -312,7 +313,7 @@ class MembershipFaultsTest {
 
             Signer minted = s.world.keys.signer(s.a.node, KeyRank.of(0, 99));
             s.assertRejected(Rejection.RETIRED_KEY, minted, s.b, new Message.Resign(0, term, 0));
-            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(new Change.RemoveNode(s.e.node)));
+            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(Change.RemoveNode.byForce(s.e.node)));
             s.nodes.forEach(
                     node -> node.boot().engine().submit(order.sign(s.world.cluster(), 0, s.world.keys.authority(0))));
             s.never(2 * SECOND, "the old authority gives an order",
@@ -321,11 +322,26 @@ class MembershipFaultsTest {
     }
 
     @Test
+    void aSealUnderAnAuthorityThatANodeHasYetToHearOfIsNotCountedAsForged() {
+        Stage.play(s -> {
+            s.dam((_, to, message) -> to == s.e.node && message instanceof Message.Deltas);
+            s.assume(!s.e.boot().leads(DIRECTORY));
+            s.operator.rotateAuthority();
+            s.until("A has its new key", () -> KeyRank.authority(s.a.signer().enrolment().rank()) == 1);
+            s.commit();
+            s.run(10 * MILLI);
+            Rejections counted = s.e.boot().engine().counters().rejections();
+            assertTrue(counted.total(Rejection.UNKNOWN_AUTHORITY) > 0);
+            assertEquals(0, counted.total(Rejection.BAD_SIGNATURE));
+        });
+    }
+
+    @Test
     void row21ANodeRemovedWhileCutOffDisturbsNobodyWhenItReturns() {
         Stage.play(s -> {
             long term = s.replica(s.a).term();
             s.isolate(s.e);
-            s.operator.order(new Change.RemoveNode(s.e.node));
+            s.operator.order(Change.RemoveNode.byForce(s.e.node));
             s.run(12 * SECOND);
             s.commit();
             s.network.heal();

@@ -93,7 +93,7 @@ final class Samples {
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),
                 new Change.SetQuota("tenant", 4), new Change.RevokeCredential(5), new Change.AddNode(Keys.spec(6)),
                 new Change.IssueCredential(Credential.of(new Id128(7, 8), Access.READ, List.of("tenant"), "label")),
-                new Change.DrainNode(1), new Change.RemoveNode(2), new Change.RestoreNode(3),
+                new Change.DrainNode(1), Change.RemoveNode.byForce(2), new Change.RestoreNode(3),
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.Remark("remark"),

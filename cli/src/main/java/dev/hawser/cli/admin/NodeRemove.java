@@ -25,6 +25,8 @@ public final class NodeRemove extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
+        // Taken first, so that no report is older than this version.
+        long checkedAt = admin.directory().version();
         ClusterStatus status = admin.status();
         long index;
         if (status.topology().hasNode(node) && status.topology().node(node).removed()) {
@@ -35,7 +37,8 @@ public final class NodeRemove extends AdminCommand {
                 requireSpare(status, Set.of(node), "Bring those back or drain node " + node
                         + " first; --force removes it regardless.");
             }
-            index = admin.order(List.of(new Change.RemoveNode(node)));
+            index = admin
+                    .order(List.of(force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, checkedAt)));
             admin.awaitSpread(index);
         }
         ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());

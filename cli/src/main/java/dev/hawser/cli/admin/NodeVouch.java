@@ -9,6 +9,7 @@ import dev.hawser.node.pki.Authority;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -35,9 +36,9 @@ public final class NodeVouch extends AdminCommand {
         String action = acceptLoss ? "accept the loss on " : "vouch for ";
         for (NodeStatus report : reports) {
             admin.calls().announce(report.node(), Admin.actor(), action + "node " + report.node());
-            admin.calls().vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
-                    report.boot(), acceptLoss));
-            int replicas = count(report, acceptLoss ? Standing.BLANK : Standing.UNSURE);
+            int replicas = admin.calls()
+                    .vouch(Vouch.sign(admin.cluster(), authority.epoch(), authority.signingKey(), report.node(),
+                            report.boot(), new SecureRandom().nextLong(), acceptLoss));
             print(new Vouched(report.node(), acceptLoss, replicas),
                     (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
                             + report.node() + ", for " + Names.count(replicas, "replica") + ".");

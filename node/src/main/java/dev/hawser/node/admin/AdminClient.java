@@ -10,6 +10,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -117,10 +118,11 @@ public final class AdminClient {
         client.call(node, ANNOUNCE, new WireWriter().string(actor).string(action).toBytes());
     }
 
-    public void vouch(Vouch vouch) {
+    /** Returns how many of the node's replicas it applied to. */
+    public int vouch(Vouch vouch) {
         WireWriter out = new WireWriter();
         vouch.write(out);
-        client.call(vouch.node(), VOUCH, out.toBytes());
+        return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
     }
 
     /** By name. */

@@ -193,8 +193,9 @@ public final class Gate {
             }
             before = entry.position();
         }
-        if (!proofs.verifies(run.seal(), run.last().hash())) {
-            return Rejection.BAD_SIGNATURE;
+        Rejection unsealed = proofs.check(run.seal(), run.last().hash());
+        if (unsealed != null) {
+            return unsealed;
         }
         return run.first().body() instanceof Control control ? checkControl(shard, run.first().term(), control) : null;
     }
@@ -260,9 +261,7 @@ public final class Gate {
     }
 
     private @Nullable Rejection checkOwnSeal(int from, Seal seal, Hash statement) {
-        if (seal.node() != from || !proofs.verifies(seal, statement)) {
-            return Rejection.BAD_SIGNATURE;
-        }
-        return proofs.isRetired(seal) ? Rejection.RETIRED_KEY : null;
+        Rejection rejection = seal.node() == from ? proofs.check(seal, statement) : Rejection.BAD_SIGNATURE;
+        return rejection == null && proofs.isRetired(seal) ? Rejection.RETIRED_KEY : rejection;
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.protocol.gate;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
@@ -30,6 +31,15 @@ public final class Proofs {
         return seals.verifies(seal, statement);
     }
 
+    @Nullable
+    Rejection check(Seal seal, Hash statement) {
+        // Asked first, since the authority could become known between a failed check and this one.
+        if (membership.authority(KeyRank.authority(seal.signer().rank())) == null) {
+            return Rejection.UNKNOWN_AUTHORITY;
+        }
+        return verifies(seal, statement) ? null : Rejection.BAD_SIGNATURE;
+    }
+
     public boolean isRetired(Seal seal) {
         return seal.signer().rank() < membership.keyFloor(seal.node());
     }
@@ -46,8 +56,9 @@ public final class Proofs {
             return shortfall;
         }
         for (Vote vote : proof.votes()) {
-            if (!verifies(vote.seal(), ballot.digest(membership.cluster(), vote.voice()))) {
-                return Rejection.BAD_SIGNATURE;
+            Rejection rejection = check(vote.seal(), ballot.digest(membership.cluster(), vote.voice()));
+            if (rejection != null) {
+                return rejection;
             }
         }
         return null;
@@ -65,11 +76,9 @@ public final class Proofs {
         }
         Hash statement = claim.digest(membership.cluster());
         for (Seal seal : checkpoint.seals()) {
-            if (isRetired(seal)) {
-                return Rejection.RETIRED_KEY;
-            }
-            if (!verifies(seal, statement)) {
-                return Rejection.BAD_SIGNATURE;
+            Rejection rejection = isRetired(seal) ? Rejection.RETIRED_KEY : check(seal, statement);
+            if (rejection != null) {
+                return rejection;
             }
         }
         return null;
@@ -80,7 +89,10 @@ public final class Proofs {
         if (vouch.authority() < membership.authorityFloor()) {
             return Rejection.RETIRED_KEY;
         }
-        return authority != null && authority.signed(vouch.digest(membership.cluster()), vouch.signature())
+        if (authority == null) {
+            return Rejection.UNKNOWN_AUTHORITY;
+        }
+        return authority.signed(vouch.digest(membership.cluster()), vouch.signature())
                 ? null
                 : Rejection.BAD_SIGNATURE;
     }

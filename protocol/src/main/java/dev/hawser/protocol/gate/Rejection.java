@@ -14,6 +14,8 @@ public enum Rejection {
     NOT_MEMBER,
     /** The sender was removed, or the key is retired. */
     RETIRED_KEY, BAD_SIGNATURE,
+    /** A key is enrolled by an authority that this node has yet to hear of, so nothing can be said of its seal. */
+    UNKNOWN_AUTHORITY,
     /** An entry does not link to the one before it. */
     BROKEN_CHAIN,
     /** A proof lacks a majority. */

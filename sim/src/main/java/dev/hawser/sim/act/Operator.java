@@ -137,11 +137,13 @@ public final class Operator {
         }
     }
 
-    public void vouch(Boot boot, boolean acceptLoss) {
+    public Vouch vouch(Boot boot, boolean acceptLoss) {
         world.trace(() -> "operator: " + (acceptLoss ? "accept the loss at " : "vouch for ") + boot);
         int authority = boot.engine().directory().topology().authorities().size() - 1;
-        boot.engine().vouch(Vouch.sign(world.cluster(), authority, world.keys.authority(authority), boot.node(),
-                boot.engine().boot(), acceptLoss));
+        Vouch vouch = Vouch.sign(world.cluster(), authority, world.keys.authority(authority), boot.node(),
+                boot.engine().boot(), dice.nextLong(), acceptLoss);
+        boot.engine().vouch(vouch);
+        return vouch;
     }
 
     private Change nextKey(int node, int authority) {

@@ -74,7 +74,7 @@ final class Reorganiser {
     private void remove(Machine machine, List<Integer> active) {
         if (budget.mayLose(machine) && mayVacate(machine, active) && budget.mayLose(machine)) {
             budget.markRemoved(machine);
-            operator.order(new Change.RemoveNode(machine.node));
+            operator.order(Change.RemoveNode.byForce(machine.node));
         }
     }
 

@@ -8,8 +8,9 @@ import java.util.List;
 
 /** For runs in which nobody lies: faults alone never make an honest node look like a forger. */
 public final class NoFalseAlarms extends Check {
+    /** The reasons on which alerts.yml pages an operator. */
     private static final List<Rejection> FORGERIES = List.of(Rejection.MALFORMED, Rejection.WRONG_CLUSTER,
-            Rejection.WRONG_SHARD, Rejection.EQUIVOCATION);
+            Rejection.WRONG_SHARD, Rejection.BAD_SIGNATURE, Rejection.FALSE_ACK, Rejection.EQUIVOCATION);
 
     private final List<Boot> boots = new ArrayList<>();
 
