@@ -1,7 +1,5 @@
 package dev.hawser.cli;
 
-import io.netty.channel.epoll.Epoll;
-import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -21,16 +19,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code hawser} command. */
 public final class Main {
-    private static final List<String> QUICK_CLIENTS = List.of("append", "read", "receipt", "status", "tenant");
-
     private Main() {}
 
     public static void main(String[] args) {
-        if (args.length > 0 && QUICK_CLIENTS.contains(args[0])) {
-            // Unpacking and linking the native libraries takes as long as parsing the arguments, so they overlap.
-            Thread.ofPlatform().daemon().start(() -> SslProvider.isTlsv13Supported(SslProvider.OPENSSL));
-            Thread.ofPlatform().daemon().start(Epoll::isAvailable);
-        }
+        HeadStart.of(args.length > 0 ? args[0] : "");
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
         System.exit(run(new Terminal(System.in, out, System.err, Terminal.errorsGoToScreen()), args));
     }

@@ -4,8 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.Terminal;
-import java.time.Instant;
-import java.util.Base64;
+import dev.hawser.node.http.EventJson;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,19 +24,16 @@ public final class EventText {
                 .collect(Collectors.joining("\t"));
     }
 
-    /** The fields that HTTP gives, as a JSON object. */
-    public static String json(StoredEvent stored, boolean withOrigin) {
-        Event event = stored.event();
-        // The flag is only the writer's claim.
-        String text = event.json() ? Payloads.text(event.data()) : null;
-        String data = text != null && Payloads.jsonProblem(text) == null
-                ? "\"data\":" + oneLine(text)
-                : "\"data_base64\":\"" + Base64.getEncoder().encodeToString(event.data()) + "\"";
-        String origin = withOrigin
-                ? "\"tenant\":" + quote(stored.tenant()) + ",\"stream\":" + quote(stored.stream()) + ","
-                : "";
-        return "{" + origin + "\"version\":" + stored.version() + ",\"id\":" + quote(event.id()) + ",\"type\":"
-                + quote(event.type()) + ",\"time\":\"" + Instant.ofEpochMilli(stored.timeMillis()) + "\"," + data + "}";
+    /** The fields that HTTP gives, as a JSON object in UTF-8. */
+    public static byte[] json(StoredEvent stored, boolean withOrigin) {
+        byte[] json = EventJson.of(stored, withOrigin);
+        for (int i = 0; i < json.length; i++) {
+            // In JSON a control character can only be spacing.
+            if ((json[i] & 0xFF) < ' ') {
+                json[i] = ' ';
+            }
+        }
+        return json;
     }
 
     static String quote(String text) {

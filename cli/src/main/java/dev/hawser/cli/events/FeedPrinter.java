@@ -10,6 +10,7 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,18 +92,22 @@ final class FeedPrinter {
 
     private void printLine(FeedBatch batch, int position) {
         StoredEvent event = batch.events().get(position);
-        if (format == Format.JSON) {
-            write("{\"cursor\":\"" + batch.cursorAfter(position) + "\"," + EventText.json(event, true).substring(1)
-                    + "\n");
-        } else {
-            terminal.write(render(event));
+        byte[] text = render(event);
+        if (format != Format.JSON) {
+            terminal.write(text);
+            return;
         }
+        // A cursor over every shard is larger than most events.
+        boolean withCursor = scope.tenant() != null || left == 1 || position == batch.events().size() - 1;
+        write(withCursor ? "{\"cursor\":\"" + batch.cursorAfter(position) + "\"," : "{");
+        terminal.write(Arrays.copyOfRange(text, 1, text.length));
+        write("\n");
     }
 
     private byte[] render(StoredEvent event) {
         return switch (format) {
             case RAW -> event.event().data();
-            case JSON -> EventText.json(event, true).getBytes(StandardCharsets.UTF_8);
+            case JSON -> EventText.json(event, true);
             case PLAIN -> (EventText.plain(event, scope.stream() == null) + "\n").getBytes(StandardCharsets.UTF_8);
         };
     }

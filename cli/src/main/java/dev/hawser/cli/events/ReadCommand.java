@@ -186,8 +186,11 @@ public final class ReadCommand extends HawserCommand {
     private void printEvent(StoredEvent event, boolean first) {
         if (raw) {
             terminal().write(event.event().data());
+        } else if (json()) {
+            write(first ? "" : ",");
+            terminal().write(EventText.json(event, false));
         } else {
-            write(json() ? (first ? "" : ",") + EventText.json(event, false) : EventText.plain(event, false) + "\n");
+            write(EventText.plain(event, false) + "\n");
         }
     }
 

@@ -18,6 +18,7 @@ import dev.hawser.protocol.log.Entry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,8 +96,8 @@ public final class VerifyCommand extends HawserCommand {
                         + receipt.tenant() + "/" + receipt.stream() + ", committed as entry " + entry.index()
                         + " of shard " + entry.shard() + " and signed by nodes " + signers + ".");
         if (events) {
-            terminal().println(EventText.json(new StoredEvent(receipt.tenant(), receipt.stream(), receipt.version(),
-                    entry.index(), receipt.timeMillis(), receipt.event()), true));
+            printEvent(new StoredEvent(receipt.tenant(), receipt.stream(), receipt.version(),
+                    entry.index(), receipt.timeMillis(), receipt.event()));
         }
     }
 
@@ -134,8 +135,12 @@ public final class VerifyCommand extends HawserCommand {
     private void printEvents(Entry entry) {
         Batch batch = (Batch) entry.body();
         for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
-            terminal().printBuffered(EventText.json(batch.stored(version, entry.index()), true));
+            printEvent(batch.stored(version, entry.index()));
         }
+    }
+
+    private void printEvent(StoredEvent event) {
+        terminal().printBuffered(new String(EventText.json(event, true), StandardCharsets.UTF_8));
     }
 
     private void verifyFolder(Path folder, TrustRoot root) throws IOException {

@@ -75,6 +75,22 @@ class ReadFeedTest {
     }
 
     @Test
+    void allTenantsAreReadFromACursorOrAPosition() throws IOException {
+        hawser(0, "tenant", "create", "one");
+        hawser(0, "tenant", "create", "two");
+        hawser(0, "read", "--all-tenants", "one", "--position", "p");
+        String cursor = Json.MAPPER.readTree(hawser(0, "read", "--all-tenants", "--json")).get("cursor").asText();
+        client.append("one", "s", List.of(event(5)));
+        assertEquals("5", hawser(0, "read", "--all-tenants", "one", "--position", "p", "--raw"));
+        JsonNode line = Json.MAPPER
+                .readTree(hawser(0, "read", "--all-tenants", "--follow", "--json", "--limit", "1", "--cursor", cursor));
+        client.append("two", "s", List.of(event(6)));
+        assertEquals("6", hawser(0, "read", "--all-tenants", "--raw", "--cursor", line.get("cursor").asText()));
+        assertTrue(hawser(2, "read", "--all-tenants", "--position", "p").contains("TENANT"));
+        assertTrue(hawser(2, "read").contains("--all-tenants"));
+    }
+
+    @Test
     void aLongFeedComesWholeInEveryFormat() throws IOException {
         hawser(0, "tenant", "create", "long", "--shards", "2");
         for (int i = 0; i < 40; i++) {

@@ -32,11 +32,12 @@ final class Cursor {
     private final Place[] places;
     /** The slot that the next page starts with, so that a busy shard cannot starve the others. */
     private int turn;
+    private int pagesInTurn;
 
-    private Cursor(byte[] binding, Place[] places, int turn) {
+    private Cursor(byte[] binding, Place[] places) {
         this.binding = binding;
         this.places = places;
-        this.turn = turn;
+
     }
 
     /** Null text is the start of the feed. */
@@ -44,7 +45,7 @@ final class Cursor {
         byte[] binding = new WireWriter().string("hawser feed cursor").string(cluster)
                 .optional(scope.tenant(), (name, out) -> out.string(name))
                 .optional(scope.stream(), (name, out) -> out.string(name)).toBytes();
-        Cursor cursor = new Cursor(binding, new Place[width], 0);
+        Cursor cursor = new Cursor(binding, new Place[width]);
         if (text == null) {
             Arrays.setAll(cursor.places, slot -> new Place(slot, 0, 0));
             return cursor;
@@ -52,12 +53,13 @@ final class Cursor {
         try {
             WireReader in = new WireReader(Base64.getUrlDecoder().decode(text));
             WireReader.require(in.u8() == FORMAT, "unknown format");
-            cursor.turn = in.smallNumber();
+            int turns = in.smallNumber();
+            cursor.turnTo(turns % width, turns / width);
             for (int slot = 0; slot < width; slot++) {
                 long packed = in.number();
                 cursor.places[slot] = new Place(slot, packed >> 1, (packed & 1) == 0 ? 0 : in.smallNumber());
             }
-            WireReader.require(cursor.turn < width && cursor.text().equals(text), "wrong checksum");
+            WireReader.require(cursor.text().equals(text), "wrong checksum");
             return cursor;
         } catch (MalformedException | IllegalArgumentException e) {
             throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "the cursor is damaged, or comes from"
@@ -77,16 +79,23 @@ final class Cursor {
         return turn;
     }
 
-    void turnTo(int slot) {
+    int pagesInTurn() {
+        return pagesInTurn;
+    }
+
+    void turnTo(int slot, int pages) {
         turn = slot;
+        pagesInTurn = pages;
     }
 
     Cursor copy() {
-        return new Cursor(binding, places.clone(), turn);
+        Cursor copy = new Cursor(binding, places.clone());
+        copy.turnTo(turn, pagesInTurn);
+        return copy;
     }
 
     String text() {
-        WireWriter out = new WireWriter().u8(FORMAT).number(turn);
+        WireWriter out = new WireWriter().u8(FORMAT).number(turn + (long) pagesInTurn * places.length);
         for (Place place : places) {
             out.number(place.after << 1 | (place.skip > 0 ? 1 : 0));
             if (place.skip > 0) {

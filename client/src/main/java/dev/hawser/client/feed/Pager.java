@@ -9,19 +9,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Fills one page from a feed's shards, a few at a time and in turn, each with an equal share of the room left. */
+/**
+ * Fills one page from a feed's shards, a few at a time and in turn, each with an equal share of the room left.
+ *
+ * <p>Going round a wide feed is dear, and most of its shards are often idle. So idle shards are passed many at a time,
+ * by asking only whether they have events, and a busy one keeps its turn for longer the wider the feed is.
+ */
 final class Pager {
     /** Passing over other tenants' entries finds no events, so a page is bounded in time too. */
     private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A turn lasts one more page for every so many shards. */
+    private static final int SHARDS_A_PAGE = 64;
+    private static final int FEWEST_PROBES = 64;
+    private static final int MOST_PROBES = 1024;
 
     private final Shards shards;
     private final Executor executor;
     private final Cursor start;
     private final Cursor reached;
-    private final ArrayDeque<Integer> unfinished = new ArrayDeque<>();
+    /** The slots whose turn it is. */
+    private final ArrayDeque<Integer> current = new ArrayDeque<>();
+    private final ArrayDeque<Integer> waiting = new ArrayDeque<>();
     private final List<Slice> slices = new ArrayList<>();
     private final long began = System.nanoTime();
     private final int limit;
+    private final boolean turnIsOver;
+    private boolean firstWave = true;
+    private int probes = FEWEST_PROBES;
     private int count;
     private long bytes;
 
@@ -31,55 +45,75 @@ final class Pager {
         this.reached = start.copy();
         this.limit = limit;
         this.executor = executor;
+        turnIsOver = start.pagesInTurn() >= shards.width() / SHARDS_A_PAGE;
         for (int i = 0; i < shards.width(); i++) {
-            unfinished.add((start.turn() + i) % shards.width());
+            waiting.add((start.turn() + i) % shards.width());
         }
     }
 
     CompletableFuture<FeedBatch> fill() {
-        int wave = Math.min(Shards.WINDOW, unfinished.size());
-        int share = (limit - count + wave - 1) / wave;
-        List<CompletableFuture<Reply>> replies = unfinished.stream().limit(wave)
-                .map(slot -> shards.ask(reached.place(slot), share, 0)).toList();
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(done -> absorb(replies), executor);
+        if (current.isEmpty() && !firstWave && waiting.size() > Shards.WINDOW) {
+            int wave = beginTurns(probes);
+            probes = Math.min(4 * probes, MOST_PROBES);
+            return ask(wave, 0);
+        }
+        int wave = current.isEmpty() ? beginTurns(Shards.WINDOW) : Math.min(current.size(), Shards.WINDOW);
+        return ask(wave, (limit - count + wave - 1) / wave);
     }
 
-    private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Reply>> replies) {
+    private int beginTurns(int most) {
+        while (current.size() < most && !waiting.isEmpty()) {
+            current.add(waiting.remove());
+        }
+        return current.size();
+    }
+
+    private CompletableFuture<FeedBatch> ask(int wave, int share) {
+        List<CompletableFuture<Reply>> replies = current.stream().limit(wave)
+                .map(slot -> shards.ask(reached.place(slot), share, 0)).toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenComposeAsync(done -> absorb(replies, share > 0), executor);
+    }
+
+    private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Reply>> replies, boolean fetched) {
         Reply.Failure trouble = null;
         for (int i = 0; i < replies.size() && !full(); i++) {
-            int slot = unfinished.remove();
+            int slot = current.remove();
             Reply reply = replies.get(i).join();
-            if (reply instanceof Reply.Failure failure) {
-                if (!Shards.isPassing(failure)) {
-                    throw HawserException.of(failure);
-                }
-                trouble = failure;
-                unfinished.add(slot);
-            } else {
+            if (!(reply instanceof Reply.Failure failure)) {
                 take(Slice.of(reached.place(slot), (Reply.FeedPage) reply).first(limit - count));
+            } else if (!Shards.isPassing(failure)) {
+                throw HawserException.of(failure);
+            } else if (fetched) {
+                trouble = failure;
+                waiting.add(slot);
+            } else {
+                // The shards before it must still give their events.
+                current.add(slot);
             }
         }
+        firstWave = false;
         if (trouble != null && count == 0) {
             throw HawserException.of(trouble);
         }
-        if (unfinished.isEmpty()) {
+        if (current.isEmpty() && waiting.isEmpty()) {
             return CompletableFuture.completedFuture(new FeedBatch(start, slices, false));
         }
         if (trouble == null && !full() && System.nanoTime() - began < LONGEST_NANOS) {
             return fill();
         }
-        start.turnTo(unfinished.element());
+        start.turnTo((current.isEmpty() ? waiting : current).element(), turnIsOver ? 0 : start.pagesInTurn() + 1);
         return CompletableFuture.completedFuture(new FeedBatch(start, slices, true));
     }
 
     private void take(Slice slice) {
+        int slot = slice.end().slot();
         slices.add(slice);
         reached.moveTo(slice.end());
         count += slice.events().size();
         bytes += slice.bytes();
         if (slice.more()) {
-            unfinished.add(slice.end().slot());
+            (firstWave && turnIsOver ? waiting : current).add(slot);
         }
     }
 

@@ -25,6 +25,7 @@ final class FakeShards implements Feeds.Sender {
     private final List<Runnable> parked = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     final AtomicInteger pagesServed = new AtomicInteger();
+    final AtomicInteger asked = new AtomicInteger();
     volatile double flakiness;
     volatile int deadShard = -1;
     volatile boolean revoked;
@@ -65,6 +66,7 @@ final class FakeShards implements Feeds.Sender {
     public synchronized CompletableFuture<Reply> send(Request request) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         if (request instanceof Request.Feed feed) {
+            asked.incrementAndGet();
             answer(feed, reply);
         } else if (request instanceof Request.Locate) {
             reply.complete(new Reply.Located(range));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class FeedsTest {
     private final SplittableRandom random = new SplittableRandom(7);
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 40})
+    @ValueSource(ints = {1, 3, 40, 250})
     void pagesHoldEveryEventOnceAndInOrderAtAnyLimit(int width) {
         FakeShards shards = new FakeShards(width);
         List<StoredEvent> written = write(shards, 300);
@@ -75,6 +76,23 @@ class FeedsTest {
         assertEquals(byShard(shards, written), byShard(shards, seen));
         shards.flakiness = 0;
         assertEquals(List.of(), shards.feeds("c").page(ACME, cursor, 100).events());
+    }
+
+    @Test
+    void oneBusyShardOfAWideFeedKeepsItsTurnButNotForEver() {
+        FakeShards shards = new FakeShards(256);
+        List<Integer> ids = shards.range.shards();
+        String busy = shards.streamOn(ids.get(0));
+        IntStream.range(0, 2000).forEach(i -> shards.append("acme", busy, 1));
+        StoredEvent quiet = shards.append("acme", shards.streamOn(ids.get(200)), 1).get(0);
+        List<Integer> asked = new ArrayList<>();
+        FeedBatch page = null;
+        while (page == null || !page.events().contains(quiet)) {
+            shards.asked.set(0);
+            page = shards.feeds("c").page(ACME, page == null ? null : page.cursor(), 80);
+            asked.add(shards.asked.get());
+        }
+        assertTrue(asked.size() <= 6 && asked.get(1) < 16, "shards asked for each page: " + asked);
     }
 
     @Test

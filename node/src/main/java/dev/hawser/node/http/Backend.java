@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** What the HTTP API needs from the cluster. */
 interface Backend {
@@ -18,4 +19,7 @@ interface Backend {
 
     /** Serves the request here or on another node. A refusal is a {@link Reply.Failure}, never an exception. */
     CompletableFuture<Reply> send(Request request);
+
+    /** For encoding large replies, which would hold up the other sockets of a connection's thread. */
+    Executor bulk();
 }

@@ -21,17 +21,17 @@ final class EventStream implements Response.Chunks {
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
     private final boolean inPages;
     private final Duration heartbeat;
-    private final Executor loop;
+    private final Executor encoder;
     private final Runnable closed;
     private boolean ended;
 
-    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor loop,
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor encoder,
             Runnable closed) {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
         this.heartbeat = heartbeat;
-        this.loop = loop;
+        this.encoder = encoder;
         this.closed = closed;
     }
 
@@ -45,7 +45,7 @@ final class EventStream implements Response.Chunks {
         if (ended) {
             return CompletableFuture.completedFuture(new byte[0]);
         }
-        return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, loop).exceptionally(error -> {
+        return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, encoder).exceptionally(error -> {
             ended = true;
             ByteArrayOutputStream out = new ByteArrayOutputStream();
             message(out, "event: problem", Problem.from(error, false).response().body());
@@ -72,9 +72,7 @@ final class EventStream implements Response.Chunks {
             return out.toByteArray();
         }
         for (int i = 0; i < events.size(); i++) {
-            StoredEvent event = events.get(i);
-            message(out, "id: " + batch.cursorAfter(i), Json.object(EventJson.sizeHint(List.of(event)),
-                    (json, raw) -> EventJson.writeFields(event, true, json, raw)));
+            message(out, "id: " + batch.cursorAfter(i), EventJson.of(events.get(i), true));
         }
         return out.toByteArray();
     }

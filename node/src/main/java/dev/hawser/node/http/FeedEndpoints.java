@@ -87,7 +87,7 @@ final class FeedEndpoints {
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
         FeedLease lease = new FeedLease(backend::send, memory, limits.bufferedBytes());
-        Feeds feeds = new Feeds(lease, key, backend.cluster(), call.loop());
+        Feeds feeds = new Feeds(lease, key, backend.cluster(), backend.bulk());
         if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
             acquire(pages, "feed pages");
             return feeds.pageAsync(scope, cursor, limit).whenComplete((_, _) -> {
@@ -102,7 +102,7 @@ final class FeedEndpoints {
             if (error != null) {
                 streams.release();
             }
-        }).thenApply(follower -> new EventStream(follower, lease, scope, limits.heartbeat(), call.loop(),
+        }).thenApply(follower -> new EventStream(follower, lease, scope, limits.heartbeat(), backend.bulk(),
                 streams::release).response());
     }
 

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTPS port. Until the first caller comes, it is only a listening socket. */
@@ -81,16 +82,18 @@ public final class HttpServer implements AutoCloseable {
     static HttpApi assemble(Node node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
         Forwarder forwarder = new Forwarder(node::handle, client::send);
-        Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder);
+        Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
+                node.threads().offload(true));
         HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
         api.router().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
-                .add("GET", "/status", new StatusEndpoint(backend, client, node.threads().offload(true)));
+                .add("GET", "/status", new StatusEndpoint(backend, client));
         return api;
     }
 
-    private record NodeBackend(String cluster, Directory directory, Forwarder forwarder) implements Backend {
+    private record NodeBackend(String cluster, Directory directory, Forwarder forwarder,
+            Executor bulk) implements Backend {
         @Override
         public Caller identify(String key) {
             Credential credential = directory.authenticate(key);

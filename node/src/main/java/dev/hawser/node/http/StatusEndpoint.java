@@ -10,18 +10,16 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Serves the status page to admins. It asks the other nodes with the caller's key, which each checks. */
 final class StatusEndpoint implements Router.Endpoint {
     private final Backend backend;
     private final HawserClient client;
-    private final Executor renderer;
 
-    StatusEndpoint(Backend backend, HawserClient client, Executor renderer) {
+    StatusEndpoint(Backend backend, HawserClient client) {
         this.backend = backend;
         this.client = client;
-        this.renderer = renderer;
+
     }
 
     @Override
@@ -43,7 +41,7 @@ final class StatusEndpoint implements Router.Endpoint {
             return new Response(200, "text/html; charset=utf-8",
                     (view == null ? page.overview() : page.allNodes()).getBytes(StandardCharsets.UTF_8),
                     Map.of("content-security-policy", StatusPage.CONTENT_SECURITY_POLICY), null);
-        }, renderer);
+        }, backend.bulk());
     }
 
     /** Only this page takes a password. A browser resends one unasked, which would let other sites write events. */

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Appends to a stream, and reads it. */
 final class StreamEndpoints {
+    private static final int SHORT_PAGE_EVENTS = 100;
+
     private final Backend backend;
 
     StreamEndpoints(Backend backend) {
@@ -34,7 +36,8 @@ final class StreamEndpoints {
         target.allow("from", "limit", "direction", "token");
         Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
                 target.number("from", 0, 0), target.limit(), backward(target), target.text("token"));
-        return backend.send(read).thenApplyAsync(reply -> page(Problem.expect(Reply.Page.class, reply)), call.loop());
+        return backend.send(read).thenApplyAsync(reply -> page(Problem.expect(Reply.Page.class, reply)),
+                read.limit() > SHORT_PAGE_EVENTS ? backend.bulk() : call.loop());
     }
 
     CompletableFuture<Response> receipt(Call call) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,11 @@ class ConnectionTest implements Backend {
         requests.add(request);
         replies.add(new CompletableFuture<>());
         return replies.getLast();
+    }
+
+    @Override
+    public Executor bulk() {
+        return Runnable::run;
     }
 
     @Test
