@@ -22,6 +22,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     private static final long MOST_HEAP_MIB_PER_NODE = 4096;
     /** How many nodes one core can carry through an election or a rotation within the default failure timeout. */
     private static final int NODES_PER_CORE = 16;
+    /** How many processes one core can carry pulses for at the default pace. Each wakes to a cold cache. */
+    private static final int PROCESSES_PER_CORE = 2;
 
     static NodeJvm onThisMachine(int nodes, int nodesPerProcess) {
         return new NodeJvm(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
@@ -33,8 +35,11 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         if (nodes <= Math.max(NODES_PER_CORE, 2 * cores)) {
             return Map.of();
         }
+        int patience = crowded()
+                ? Math.ceilDiv(nodes, PROCESSES_PER_CORE * cores)
+                : Math.ceilDiv(nodes, NODES_PER_CORE * cores);
         return Map.of("cores", String.format(Locale.ROOT, "%.4f", (double) cores / nodes), "failure-timeout",
-                Settings.DEFAULT_FAILURE_MILLIS * Math.ceilDiv(nodes, NODES_PER_CORE * cores) + "ms");
+                Settings.DEFAULT_FAILURE_MILLIS * patience + "ms");
     }
 
     int processes() {
@@ -78,11 +83,12 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         }
         if (crowded()) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.
-            command.addAll(List.of("-Xms8m", "-Xss256k", "-XX:TrimNativeHeapInterval=2000",
-                    "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
-        } else {
-            command.addAll(List.of("-Xms" + Math.min(heapMib(), 1024) / 2 + "m", "-XX:+UseTransparentHugePages"));
+            command.addAll(List.of("-Xss256k", "-XX:TrimNativeHeapInterval=2000", "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:ArchiveRelocationMode=0"));
+            // The optimising compiler would take half the machine for minutes, to do the same work in every process.
+            command.add("-XX:TieredStopAtLevel=1");
         }
+        command.addAll(List.of("-Xms" + Math.min(heapMib(), 1024) / 2 + "m", "-XX:+UseTransparentHugePages"));
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {
             command.add("-XX:AOTCache=" + cache);
