@@ -77,6 +77,34 @@ groups:
         annotations:
           summary: "Appends at {{ $labels.instance }} keep ending with an unknown outcome."
           description: "Look for a slow disk or an unstable link."
+      - alert: HawserSlowAppends
+        expr: rate(hawser_append_seconds_bucket{le="0.1"}[5m]) / ignoring(le) rate(hawser_append_seconds_count[5m]) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the appends that {{ $labels.instance }} leads take over 100 ms."
+          description: "Look at the syncs and loop turns of this node and its peers."
+      - alert: HawserSlowReads
+        expr: rate(hawser_read_seconds_bucket{le="0.1"}[5m]) / ignoring(le) rate(hawser_read_seconds_count[5m]) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of reads at {{ $labels.instance }} take over 100 ms."
+          description: "Look for a busy disk, or a replica that is catching up."
+      - alert: HawserSlowSyncs
+        expr: rate(hawser_sync_seconds_bucket{le="0.05"}[5m]) / ignoring(le) rate(hawser_sync_seconds_count[5m]) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of syncs at {{ $labels.instance }} take over 50 ms."
+          description: "The disk is saturated or failing. Add nodes, or replace it."
+      - alert: HawserLoopBusy
+        expr: rate(hawser_loop_turn_seconds_sum[5m]) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The engine thread of {{ $labels.instance }} is over 90% busy."
+          description: "Add nodes and run `hawser shards rebalance`."
       - alert: HawserCertificateExpiring
         expr: hawser_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

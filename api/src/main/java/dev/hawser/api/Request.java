@@ -71,8 +71,16 @@ public sealed interface Request {
         }
     }
 
-    /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
-    record Call(String key, String operation, byte[] body) implements Request {
+    /**
+     * A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}.
+     *
+     * @param readOnly lets a client send it again, to another node; it is not sent itself
+     */
+    record Call(String key, String operation, byte[] body, boolean readOnly) implements Request {
+        public Call(String key, String operation, byte[] body) {
+            this(key, operation, body, false);
+        }
+
         @Override
         public void write(WireWriter out) {
             out.u8(5).string(key).string(operation).bytes(body);

@@ -171,16 +171,16 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private String receipt(WireWriter request) {
-        for (int tries = 1;; tries++) {
-            try {
-                return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
-            } catch (OutcomeUnknownException lostTheNode) {
-                // The call writes nothing, so it can be repeated.
-                if (tries == 2) {
-                    throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, lostTheNode.failure().message()));
-                }
-            }
-        }
+        return new String(query("receipt", request.toBytes()), StandardCharsets.UTF_8);
+    }
+
+    /** Runs a named operation that changes nothing, at any node, and at another if that one fails or is slow. */
+    public byte[] query(String operation, byte[] body) {
+        return await(() -> queryAsync(operation, body), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<byte[]> queryAsync(String operation, byte[] body) {
+        return atNode(0).ask(new Request.Call(key, operation, body, true), Reply.Result.class, Reply.Result::body);
     }
 
     /**

@@ -128,6 +128,19 @@ class OutcomeTest extends ClientFixture {
     }
 
     @Test
+    void aQueryGoesToAnotherNodeWhenItsNodeDies() throws InterruptedException {
+        cluster.script = (node, request) -> !(request instanceof Request.Call)
+                ? null
+                : node == cluster.got(Request.Call.class).get(0)
+                        ? MockCluster.SILENCE
+                        : new Reply.Result(new byte[]{7});
+        CompletableFuture<byte[]> query = client.queryAsync("directory", new byte[0]);
+        await(() -> !cluster.got(Request.Call.class).isEmpty());
+        cluster.node(cluster.got(Request.Call.class).get(0)).kill();
+        assertEquals(7, query.join()[0]);
+    }
+
+    @Test
     void closingEndsEveryCallWithWhatIsKnown() throws InterruptedException {
         onAppend((node, request) -> MockCluster.SILENCE);
         CompletableFuture<Reply.Appended> sent = client.appendAsync("t", "s", event("a"));

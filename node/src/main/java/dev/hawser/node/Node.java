@@ -40,7 +40,7 @@ public final class Node implements AutoCloseable {
 
     /** What exists before the engine does. */
     record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
-            RefusalCounts refusals, Consumer<Throwable> died) {}
+            RefusalCounts refusals, Latencies.OfNode latencies, Consumer<Throwable> died) {}
 
     private final Deque<AutoCloseable> closers = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
-                    new RefusalCounts(), this::died);
+                    new RefusalCounts(), new Latencies.OfNode(), this::died);
             wiring = new Wiring(parts, directory, openStore(parts));
             onClose(parts.loop()::stop);
             onClose(wiring.links);
@@ -88,7 +88,8 @@ public final class Node implements AutoCloseable {
 
     private Store openStore(Parts node) throws IOException {
         NodeConfig config = node.config();
-        Store store = LogStore.open(FileDisk.open(config.data()), config.cluster(), config.node(),
+        Store store = LogStore.open(FileDisk.open(config.data(), node.latencies().syncs()::record), config.cluster(),
+                config.node(),
                 StoreSettings.forMemory(config.memoryBytes() / 2),
                 new StoreHost(node.threads().logWriters(), node.threads().housekeeping(), node.loop()::wake));
         onClose(store);
@@ -117,10 +118,11 @@ public final class Node implements AutoCloseable {
 
     /** Answers a request here, once, on any thread. */
     public void handle(Request request, Consumer<Reply> reply) {
-        if (request instanceof Request.Call call) {
-            operations.handle(call, reply);
-        } else {
-            wiring.engine.handle(request, reply);
+        switch (request) {
+            case Request.Append _ -> wiring.engine.handle(request, latencies().appends().until(reply));
+            case Request.Read _ -> wiring.engine.handle(request, latencies().reads().until(reply));
+            case Request.Call call -> operations.handle(call, reply);
+            default -> wiring.engine.handle(request, reply);
         }
     }
 
@@ -152,6 +154,10 @@ public final class Node implements AutoCloseable {
 
     public RefusalCounts refusals() {
         return parts.refusals();
+    }
+
+    public Latencies.OfNode latencies() {
+        return parts.latencies();
     }
 
     public Alarms alarms() {

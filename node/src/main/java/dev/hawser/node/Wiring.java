@@ -66,7 +66,9 @@ final class Wiring implements Platform, LinkHost {
     }
 
     private long step() {
+        long began = System.nanoTime();
         long nanos = engine.step();
+        parts.latencies().loopTurns().record(System.nanoTime() - began);
         if (store.health() == Store.Health.FAILED) {
             throw new UncheckedIOException(new IOException(store.trouble()));
         }

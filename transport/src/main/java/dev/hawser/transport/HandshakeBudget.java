@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A newcomer is never turned away for lack of room: the oldest silent connection makes way. A handshake that
  * succeeds uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own.
  */
-final class HandshakeBudget {
+public final class HandshakeBudget {
     static final int MAX_WAITING = 512;
     static final int BURST = 256;
     private static final long NANOS_EACH = TimeUnit.SECONDS.toNanos(1) / 50;
     private static final int KNOWN_HOSTS = 4096;
 
-    interface Waiter {
+    public interface Waiter {
         InetAddress source();
 
         void refuse(Refusal refusal);
@@ -64,7 +64,7 @@ final class HandshakeBudget {
     }
 
     /** Whether the connection may start its handshake. */
-    boolean begin(Waiter waiter, long now) {
+    public boolean begin(Waiter waiter, long now) {
         Waiter evicted = null;
         synchronized (this) {
             silent.remove(waiter);
@@ -82,7 +82,7 @@ final class HandshakeBudget {
     }
 
     /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
-    synchronized int succeeded(Waiter waiter) {
+    public synchronized int succeeded(Waiter waiter) {
         Bucket bucket = shaking.remove(waiter);
         if (bucket != null) {
             bucket.give(NANOS_EACH - NANOS_EACH / 10);
@@ -94,7 +94,7 @@ final class HandshakeBudget {
         return silent.size() + shaking.size();
     }
 
-    synchronized void left(Waiter waiter) {
+    public synchronized void left(Waiter waiter) {
         silent.remove(waiter);
         shaking.remove(waiter);
     }

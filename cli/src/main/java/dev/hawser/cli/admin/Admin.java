@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class Admin implements AutoCloseable {
 
     /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
     private static final int TENANTS_PER_ORDER = 1000;
+    private static final int LISTING_TRIES = 3;
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     private static final Duration REMARK_PATIENCE = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -86,6 +88,19 @@ public final class Admin implements AutoCloseable {
             known = view;
         }
         return known;
+    }
+
+    /** Lists something at the node with the latest directory, and at another if that one does not answer. */
+    <T> T atLatest(BiFunction<AdminClient, Integer, T> listing) {
+        for (int tries = 1;; tries++) {
+            try {
+                return listing.apply(calls, await(calls.directory()).servedBy());
+            } catch (HawserException failure) {
+                if (tries == LISTING_TRIES || failure.code().httpStatus() < ErrorCode.UNAVAILABLE.httpStatus()) {
+                    throw failedRead(failure);
+                }
+            }
+        }
     }
 
     /** Creates tenants, a thousand to an order. {@code created} gets each thousand once it has committed. */
@@ -244,13 +259,16 @@ public final class Admin implements AutoCloseable {
             return future.join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof HawserException failure) {
-                // Only reads are awaited, and a read that fails has changed nothing.
-                throw CliException.of(
-                        failure.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : failure.code(),
-                        failure.failure().message());
+                throw failedRead(failure);
             }
             throw e;
         }
+    }
+
+    /** A read that fails has changed nothing, so its outcome is known. */
+    private static CliException failedRead(HawserException failure) {
+        return CliException.of(failure.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : failure.code(),
+                failure.failure().message());
     }
 
     static String actor() {

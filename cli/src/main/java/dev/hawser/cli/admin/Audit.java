@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.directory.Outcome;
+import dev.hawser.node.admin.AdminClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ public final class Audit extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (Outcome order : admin.calls().audit(admin.directory().servedBy())) {
+        for (Outcome order : admin.atLatest(AdminClient::audit)) {
             String time = Instant.ofEpochMilli(order.timeMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
             printRow(
                     new Listed(order.index(), time, order.actor(), order.authority(), order.summary(), order.refusal()),

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.directory.Access;
 import dev.hawser.directory.Credential;
+import dev.hawser.node.admin.AdminClient;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class CredentialList extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (Credential each : admin.calls().credentials(admin.directory().servedBy())) {
+        for (Credential each : admin.atLatest(AdminClient::credentials)) {
             List<String> tenants = each.tenants().stream().sorted().toList();
             if (tenant == null || tenants.isEmpty() || tenants.contains(tenant)) {
                 printRow(new Listed(each.name(), name(each.access()), tenants.isEmpty(), tenants, each.label()),

@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.api.Limits;
 import dev.hawser.cli.CliException;
+import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.TenantInfo;
 import java.io.IOException;
@@ -57,7 +58,7 @@ public final class TenantCreate extends AdminCommand {
     protected void run(Admin admin) throws IOException, InterruptedException {
         Set<String> names = names();
         if (skipExisting || names.size() > 1) {
-            List<String> existing = admin.calls().tenants(admin.directory().servedBy()).stream().map(TenantInfo::name)
+            List<String> existing = admin.atLatest(AdminClient::tenants).stream().map(TenantInfo::name)
                     .filter(names::contains).toList();
             if (!existing.isEmpty() && !skipExisting) {
                 throw CliException.failed("tenant " + existing.getFirst() + " already exists, so nothing was created;"

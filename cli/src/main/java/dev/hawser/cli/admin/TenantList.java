@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.TenantInfo;
 import java.util.List;
@@ -12,7 +13,7 @@ public final class TenantList extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (TenantInfo tenant : admin.calls().tenants(admin.directory().servedBy())) {
+        for (TenantInfo tenant : admin.atLatest(AdminClient::tenants)) {
             List<Integer> shards = tenant.shards().shards();
             printRow(new Listed(tenant.name(), shards, tenant.bytesPerSecond()),
                     "%-32s %s".formatted(tenant.name(), Names.shards(shards))

@@ -150,7 +150,8 @@ public final class BenchCommand extends HawserCommand {
             if (via == Via.CLIENT) {
                 return runner.measure(client::send, load.readBack(), watch, auditor);
             }
-            try (HttpDriver http = new HttpDriver(profile.tls(), threads(requests / HTTP_REQUESTS_A_THREAD),
+            try (HttpDriver http = new HttpDriver(profile.tls(), streams.greeting(),
+                    threads(requests / HTTP_REQUESTS_A_THREAD),
                     options.timeout(), connections != null
                             ? connections
                             : Math.clamp((long) (requests * HTTP_SECONDS_A_REQUEST), 32, 2000))) {

@@ -26,11 +26,11 @@ final class HttpDriver implements Driver, AutoCloseable {
     private final long timeoutNanos;
     private final int connections;
 
-    HttpDriver(SslContext tls, int wantedThreads, Duration timeout, int connections) {
+    HttpDriver(SslContext tls, Request greeting, int wantedThreads, Duration timeout, int connections) {
         this.connections = connections;
         int threads = Math.min(wantedThreads, connections);
         loops = Sockets.loops("bench-http", threads);
-        pools = Stream.generate(() -> new HttpPool(loops.next(), tls)).limit(threads).toList();
+        pools = Stream.generate(() -> new HttpPool(loops.next(), tls, greeting)).limit(threads).toList();
         pools.forEach(HttpPool::start);
         timeoutNanos = timeout.toNanos();
     }

@@ -77,7 +77,9 @@ final class HttpMessages {
                 json.writeStartObject();
                 json.writeStringField("id", event.id());
                 json.writeStringField("type", event.type());
-                json.writeBinaryField("data_base64", event.data());
+                byte[] base64 = Base64.getEncoder().encode(event.data());
+                json.writeFieldName("data_base64");
+                json.writeRawUTF8String(base64, 0, base64.length);
                 json.writeEndObject();
             }
             json.writeEndArray();

@@ -35,12 +35,15 @@ final class HttpPool {
 
     private final EventLoop loop;
     private final SslContext tls;
+    private final Request greeting;
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     /** Taken in turn, so that every node gets its share and no connection idles out. */
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> open = new HashSet<>();
 
-    HttpPool(EventLoop loop, SslContext tls) {
+    /** {@code greeting} is each connection's first request: a node rations connections that have shown no key. */
+    HttpPool(EventLoop loop, SslContext tls, Request greeting) {
+        this.greeting = greeting;
         this.loop = loop;
         this.tls = tls;
     }
@@ -51,20 +54,23 @@ final class HttpPool {
 
     /** Keeps one more connection to {@code address}, dialling again whenever it fails. Returns the first attempt. */
     CompletableFuture<?> keepConnected(String address) {
-        CompletableFuture<Connection> attempt = Sockets.dial(loop, tls, address, CONNECT_MILLIS, secured -> {
-            Connection connection = new Connection(secured.channel(), address);
-            secured.channel().pipeline().addLast(new HttpClientCodec(4096, 8192, RESPONSE_BYTES),
-                    new HttpObjectAggregator(RESPONSE_BYTES), connection);
-            open.add(connection);
-            connection.takeNext();
-            return connection;
-        });
+        CompletableFuture<CompletableFuture<Reply>> attempt = Sockets.dial(loop, tls, address, CONNECT_MILLIS,
+                secured -> {
+                    Connection connection = new Connection(secured.channel(), address);
+                    secured.channel().pipeline().addLast(new HttpClientCodec(4096, 8192, RESPONSE_BYTES),
+                            new HttpObjectAggregator(RESPONSE_BYTES), connection);
+                    open.add(connection);
+                    CompletableFuture<Reply> greeted = new CompletableFuture<>();
+                    connection.begin(new Exchange(greeting,
+                            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_MILLIS), greeted::complete));
+                    return greeted;
+                });
         attempt.whenComplete((_, failure) -> {
             if (failure != null) {
                 redial(address);
             }
         });
-        return attempt;
+        return attempt.thenCompose(greeted -> greeted);
     }
 
     void send(Request request, long deadline, Consumer<Reply> onReply) {
@@ -106,12 +112,16 @@ final class HttpPool {
         }
 
         void takeNext() {
-            current = waiting.poll();
-            if (current == null) {
+            if (waiting.isEmpty()) {
                 idle.add(this);
             } else {
-                channel.writeAndFlush(HttpMessages.encode(current.request(), address, channel.alloc()));
+                begin(waiting.remove());
             }
+        }
+
+        void begin(Exchange exchange) {
+            current = exchange;
+            channel.writeAndFlush(HttpMessages.encode(exchange.request(), address, channel.alloc()));
         }
 
         @Override

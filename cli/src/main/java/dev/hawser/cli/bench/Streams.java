@@ -35,6 +35,11 @@ record Streams(Workload workload, List<String> tenants, List<ShardRange> shards,
         return new Request.Read(key, tenants.get(tenant(stream)), prefix + stream, from, limit, backward, token);
     }
 
+    /** A cheap request that is no part of the load. */
+    Request.Read greeting() {
+        return new Request.Read(key, tenants.getFirst(), prefix + "greeting", 0, 1, false, null);
+    }
+
     String describe(int stream) {
         return tenants.get(tenant(stream)) + "/" + prefix + stream;
     }

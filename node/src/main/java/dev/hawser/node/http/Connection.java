@@ -144,6 +144,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!known && api.recognises(request.headers())) {
             known = true;
             api.admission().recognise(context.channel());
+            context.pipeline().fireUserEventTriggered(Newcomer.RECOGNISED);
         }
         checkSize(HttpUtil.getContentLength(request, 0L));
         if (HttpUtil.is100ContinueExpected(request)) {

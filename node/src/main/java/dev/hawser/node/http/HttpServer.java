@@ -7,6 +7,7 @@ import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.node.Node;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Sockets;
 import dev.hawser.transport.TlsKey;
 import io.netty.channel.Channel;
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ public final class HttpServer implements AutoCloseable {
     /** Several failovers long, and shorter than most HTTP clients' own patience. */
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
 
+    private final HandshakeBudget handshakes = new HandshakeBudget();
     private final Node node;
     private final Channel listening;
     private @Nullable HttpApi api;
@@ -55,7 +58,8 @@ public final class HttpServer implements AutoCloseable {
     private void accept(Channel channel) {
         HttpApi shared = api();
         if (shared.admission().admit(channel) && channel.parent().isOpen()) {
-            channel.pipeline().addLast(tls().newHandler(channel.alloc()));
+            channel.pipeline().addLast(new Newcomer(channel, ((InetSocketAddress) channel.remoteAddress()).getAddress(),
+                    handshakes, () -> tls().newHandler(channel.alloc()), node.refusals()));
             shared.attach(channel);
         } else {
             var _ = channel.close();

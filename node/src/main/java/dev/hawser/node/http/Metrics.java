@@ -4,15 +4,19 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.engine.Counters;
 import dev.hawser.engine.NodeReport;
+import dev.hawser.node.Latencies;
 import dev.hawser.node.Node;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.transport.Refusal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +39,7 @@ final class Metrics {
     static Response scrape(Node node, NodeReport report, HttpApi api, long forwarded) {
         Metrics metrics = new Metrics();
         metrics.work(node.engine().counters());
+        metrics.latencies(node.latencies());
         metrics.rejections(node, report);
         metrics.replicas(report);
         metrics.health(node, report);
@@ -59,6 +64,13 @@ final class Metrics {
                         .collect(Collectors.toMap(code -> Labels.of("code", code.code()), counters::refused)));
     }
 
+    private void latencies(Latencies.OfNode of) {
+        histogram("append_seconds", "From an append's arrival at its leader to its acknowledgement.", of.appends());
+        histogram("read_seconds", "From a read's arrival at a replica to its page.", of.reads());
+        histogram("sync_seconds", "Syncs of the log and its indexes.", of.syncs());
+        histogram("loop_turn_seconds", "Turns of the engine's thread, during which every shard waits.", of.loopTurns());
+    }
+
     private void rejections(Node node, NodeReport report) {
         // Every reason is present from the start, so that an alert sees its first increase.
         counter("frames_rejected", "Peers' frames rejected.", Stream.of(Rejection.values()).collect(Collectors
@@ -67,7 +79,8 @@ final class Metrics {
                 report.rejected().stream().collect(Collectors.toMap(
                         each -> Labels.of("sender", String.valueOf(each.sender()), "reason", each.reason().code()),
                         NodeReport.Rejected::count)));
-        counter("connections_refused", "Connections refused on the peer and client ports.", Stream.of(Refusal.values())
+        counter("connections_refused", "Connections refused on the peer, client and HTTPS ports.", Stream
+                .of(Refusal.values())
                 .collect(Collectors.toMap(reason -> Labels.of("reason", reason.code()), node.refusals()::count)));
     }
 
@@ -126,6 +139,14 @@ final class Metrics {
         values.forEach((labels, value) -> counter
                 .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
         all.metricSnapshot(counter.build());
+    }
+
+    private void histogram(String name, String help, Latencies latencies) {
+        all.metricSnapshot(HistogramSnapshot.builder().name("hawser_" + name).help(help)
+                .dataPoint(HistogramDataPointSnapshot.builder().sum(latencies.totalSeconds())
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(Latencies.bounds(), latencies.counts()))
+                        .build())
+                .build());
     }
 
     private void gauge(String name, String help, double value) {

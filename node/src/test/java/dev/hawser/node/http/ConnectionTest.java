@@ -9,16 +9,22 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.transport.HandshakeBudget;
+import dev.hawser.transport.Refusal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +105,24 @@ class ConnectionTest implements Backend {
         pass(known, 35);
         assertFalse(known.isOpen());
         assertEquals(0, api.admission().bufferedBytes());
+    }
+
+    @Test
+    void handshakesAreRationedAndAKeyEarnsItsHostARationOfItsOwn() {
+        HandshakeBudget budget = new HandshakeBudget();
+        List<Refusal> refusals = new ArrayList<>();
+        BiPredicate<Integer, String> served = (host, key) -> {
+            EmbeddedChannel channel = open();
+            channel.pipeline().addFirst(new Newcomer(channel, InetAddress.ofLiteral("192.0.2." + host), budget,
+                    ChannelInboundHandlerAdapter::new, refusals::add));
+            String out = exchange(channel, get("/healthz").replace("good", key));
+            var _ = channel.close();
+            return out.startsWith("HTTP/1.1 200");
+        };
+        assertTrue(served.test(1, "good"));
+        assertTrue(IntStream.range(0, 100_000).anyMatch(_ -> !served.test(2, "bad")), "strangers are never refused");
+        assertEquals(List.of(Refusal.HANDSHAKE_RATE), refusals);
+        assertTrue(IntStream.range(0, 1000).allMatch(_ -> served.test(1, "good")));
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +96,18 @@ class ManualTest {
     }
 
     @Test
+    void eachKindOfWorkIsTimed() {
+        String key = cluster.tenant("timed", 1);
+        cluster.post(1, key, "/v1/tenants/timed/streams/s/events", "{\"events\": [{\"data\": 1}]}");
+        cluster.get(1, key, "/v1/tenants/timed/streams/s/events");
+        for (String kind : List.of("append", "read", "sync", "loop_turn")) {
+            Await.until("some node has timed a " + kind, () -> IntStream.rangeClosed(1, cluster.nodes.nodes().size())
+                    .anyMatch(node -> cluster.get(node, "", "/metrics").body()
+                            .matches("(?s).*\nhawser_" + kind + "_seconds_count [1-9].*")));
+        }
+    }
+
+    @Test
     void alertsAndTheManualNameOnlyMetricsThatExist() throws IOException {
         // A counter with labels appears with its first value.
         cluster.nodes.node(2).engine().counters().rejections().count(1, Rejection.BAD_SIGNATURE);
@@ -102,9 +115,10 @@ class ManualTest {
                 .matches("(?s).*by_sender_total\\{reason=\"bad_signature\",sender=\"1\"} 1.0.*http_responses_total.*"));
         String scrape = cluster.get(2, "", "/metrics").body();
         Set<String> served = new TreeSet<>(find("# TYPE (\\w+)", scrape));
+        served.addAll(find("\n(\\w+)", scrape));
         String rules = Files.readString(Path.of("../dist/src/main/prometheus/alerts.yml"));
         find("(hawser_\\w+)", rules).forEach(name -> assertTrue(served.contains(name), name));
-        find("(?:reason|code)=~?\"([^\"]+)\"", rules).stream().flatMap(values -> Stream.of(values.split("\\|")))
+        find("(?:reason|code|le)=~?\"([^\"]+)\"", rules).stream().flatMap(values -> Stream.of(values.split("\\|")))
                 .forEach(value -> assertTrue(scrape.contains('"' + value + '"'), value));
         find("`(hawser_\\w+)", Files.readString(DOCS.resolve("monitoring.md")))
                 .forEach(name -> assertTrue(served.contains(name), name));

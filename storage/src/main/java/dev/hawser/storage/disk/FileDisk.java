@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** A real folder, locked against other processes for as long as it is open. */
@@ -30,9 +31,11 @@ public final class FileDisk implements Disk {
     private final FolderLock lock;
     private final FileStore volume;
     private final boolean hasDirectIo;
+    private final LongConsumer syncNanos;
     private final Map<String, FileChannel> readers = new ConcurrentHashMap<>();
 
-    private FileDisk(Path folder, FolderLock lock) throws IOException {
+    private FileDisk(Path folder, FolderLock lock, LongConsumer syncNanos) throws IOException {
+        this.syncNanos = syncNanos;
         this.folder = folder;
         this.lock = lock;
         this.volume = Files.getFileStore(folder);
@@ -41,6 +44,11 @@ public final class FileDisk implements Disk {
 
     /** Opens a folder for a node, creating it if it is missing. */
     public static FileDisk open(Path folder) throws IOException {
+        return open(folder, _ -> {});
+    }
+
+    /** The same, and tells {@code syncNanos} how long each sync of a file took. */
+    public static FileDisk open(Path folder, LongConsumer syncNanos) throws IOException {
         Path path = folder.toAbsolutePath();
         if (!Files.isDirectory(path)) {
             if (Files.exists(path)) {
@@ -49,7 +57,7 @@ public final class FileDisk implements Disk {
             Files.createDirectories(path);
             syncFolder(Objects.requireNonNull(path.getParent()));
         }
-        return new FileDisk(path, FolderLock.exclusive(path));
+        return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
     }
 
     /** Opens a stopped node's folder without creating anything in it. */
@@ -58,7 +66,7 @@ public final class FileDisk implements Disk {
         if (!Files.isDirectory(path)) {
             throw new IOException("there is no data folder at " + path);
         }
-        return new FileDisk(path, FolderLock.shared(path));
+        return new FileDisk(path, FolderLock.shared(path), _ -> {});
     }
 
     @Override
@@ -274,7 +282,9 @@ public final class FileDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
+            long began = System.nanoTime();
             channel.force(false);
+            syncNanos.accept(System.nanoTime() - began);
         }
 
         @Override
