@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * so a long uncommitted tail costs little memory.
  */
 public final class Chain {
-    private record Link(Position position, boolean endsRun) {}
-
     /** The roster in force from {@code index} on, and the entry that set it, or null for the founding roster. */
     record Reign(long index, Roster roster, @Nullable Control control, int leader, long leaderKeyFloor) {
         static Reign founding(List<Integer> voters) {
@@ -39,9 +37,7 @@ public final class Chain {
     private final Host host;
     /** The committed reign, then those of the tail. */
     private final List<Reign> reigns = new ArrayList<>(2);
-    /** Holds the tail from {@code start} on; the links before it are committed and wait to be cleared in bulk. */
-    private final ArrayList<Link> links = new ArrayList<>(4);
-    private int start;
+    private final RecentPositions recent;
     private Position committed;
     private Position last;
     private Position synced;
@@ -49,6 +45,7 @@ public final class Chain {
     /** Copies of what is above, each of which saves a cache miss for every message. */
     private long committedIndex;
     private long lastIndex;
+    private long lastTerm;
     private Reign committedReign;
     private @Nullable Tip tip;
     private int truncations;
@@ -57,17 +54,19 @@ public final class Chain {
         this.shard = shard;
         this.host = host;
         committed = saved.committed();
+        committedIndex = committed.index();
         last = committed;
+        recent = new RecentPositions(committedIndex);
         for (List<Position> run : saved.tail()) {
             for (Position position : run) {
-                links.add(new Link(position, position.equals(run.getLast())));
+                recent.add(position, position.equals(run.getLast()), committedIndex);
                 last = position;
             }
         }
         reigns.add(Reign.founding(Objects.requireNonNull(host.membership().voters(shard, 0))));
         saved.controls().forEach(entry -> reigns.add(Reign.of(entry, (Control) entry.body())));
-        committedIndex = committed.index();
         lastIndex = last.index();
+        lastTerm = last.term();
         reign = reigns.getLast();
         committedReign = reigns.getFirst();
         retireReigns();
@@ -89,6 +88,10 @@ public final class Chain {
 
     long lastIndex() {
         return lastIndex;
+    }
+
+    long lastTerm() {
+        return lastTerm;
     }
 
     Position synced() {
@@ -134,11 +137,11 @@ public final class Chain {
     }
 
     public @Nullable Position position(long index) {
-        if (index == lastIndex) {
-            return last;
+        if (recent.covers(index)) {
+            return recent.get(index);
         }
-        if (index > committedIndex) {
-            return index > lastIndex ? null : link(index).position;
+        if (index > lastIndex) {
+            return null;
         }
         if (index == committedIndex) {
             return committed;
@@ -152,11 +155,11 @@ public final class Chain {
 
     /** Whether the log may be cut after this index, which is at most the last. */
     boolean canCutAfter(long index) {
-        return index == committedIndex || (index > committedIndex && link(index).endsRun);
+        return index == committedIndex || (index > committedIndex && recent.endsRun(index));
     }
 
-    /** Adds a run in place of any entries from its first index on; {@code whenSynced} runs if it is still there. */
-    void append(Run run, Runnable whenSynced) {
+    /** Adds a run in place of any entries from its first index on; the owner hears of its sync, if it is still there. */
+    void append(Run run, Replica owner) {
         long before = run.first().index() - 1;
         Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
         if (before < lastIndex) {
@@ -164,7 +167,7 @@ public final class Chain {
         }
         Entry end = run.last();
         for (Entry entry : run.entries()) {
-            links.add(new Link(entry.position(), entry.index() == end.index()));
+            recent.add(entry.position(), entry.index() == end.index(), committedIndex);
         }
         if (end.body() instanceof Control control) {
             reign = Reign.of(end, control);
@@ -173,14 +176,15 @@ public final class Chain {
         Position position = end.position();
         last = position;
         lastIndex = position.index();
+        lastTerm = position.term();
         tip = run.tip();
         host.append(run);
         int truncationsThen = truncations;
-        host.afterSync(() -> {
+        host.afterSync(shard, () -> {
             // After a cut, the disk may hold the cut and not yet what followed it, even if that is this same run.
             if (truncations == truncationsThen) {
                 synced = position;
-                whenSynced.run();
+                owner.synced();
             }
         });
     }
@@ -202,11 +206,12 @@ public final class Chain {
 
     private void cutAfter(long index) {
         truncations++;
-        links.subList(start + (int) (index - committedIndex), links.size()).clear();
+        recent.cutAfter(index);
         reigns.removeIf(dropped -> dropped.index > index);
         reign = reigns.getLast();
         lastIndex = index;
-        last = index == committedIndex ? committed : link(index).position;
+        last = index == committedIndex ? committed : recent.get(index);
+        lastTerm = last.term();
         if (synced.index() > index) {
             synced = last;
         }
@@ -215,23 +220,14 @@ public final class Chain {
     /** Commits every whole run through {@code index}, and returns whether that is news. */
     boolean commit(long index) {
         long end = index;
-        while (end > committedIndex && !link(end).endsRun) {
+        while (end > committedIndex && !recent.endsRun(end)) {
             end--;
         }
         if (end <= committedIndex) {
             return false;
         }
-        Position position = link(end).position;
-        start += (int) (end - committedIndex);
-        committed = position;
+        committed = end == lastIndex ? last : recent.get(end);
         committedIndex = end;
-        if (start == links.size()) {
-            links.clear();
-            start = 0;
-        } else if (start > links.size() / 2) {
-            links.subList(0, start).clear();
-            start = 0;
-        }
         retireReigns();
         return true;
     }
@@ -243,7 +239,12 @@ public final class Chain {
         }
     }
 
-    private Link link(long index) {
-        return links.get(start + (int) (index - committedIndex - 1));
+    void tick() {
+        recent.shrink(committedIndex);
+    }
+
+    /** See {@link Prefetch}. */
+    long prefetch(int depth) {
+        return depth == 0 ? lastIndex + truncations : recent.prefetch(depth - 1) + reign.index;
     }
 }

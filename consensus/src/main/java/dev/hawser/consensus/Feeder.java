@@ -66,7 +66,9 @@ final class Feeder {
         if (voice == null || voice.nonce() != ack.voice().nonce()) {
             matched = 0;
         }
-        voice = ack.voice();
+        if (!ack.voice().equals(voice)) {
+            voice = ack.voice();
+        }
         if (held && ack.synced().index() > matched) {
             matched = ack.synced().index();
             divergedTerm = 0;

@@ -129,7 +129,7 @@ final class Follower implements Role {
         if (!chain.canCutAfter(before) || chain.holds(run.first().position())) {
             return Rejection.CONFLICT;
         }
-        if (runs.getLast().last().term() <= chain.last().term()) {
+        if (runs.getLast().last().term() <= chain.lastTerm()) {
             askResend(before);
             return Rejection.CONFLICT;
         }
@@ -147,7 +147,7 @@ final class Follower implements Role {
     }
 
     private long agreed() {
-        return chain.last().term() == replica.term()
+        return chain.lastTerm() == replica.term()
                 ? chain.lastIndex()
                 : Math.max(agreed, chain.committedIndex());
     }
@@ -178,6 +178,11 @@ final class Follower implements Role {
     Rejection onGrant(Message.Grant grant) {
         watch.onGrant(grant);
         return null;
+    }
+
+    @Override
+    public long prefetch(int depth) {
+        return Prefetch.header(watch);
     }
 
     @Override

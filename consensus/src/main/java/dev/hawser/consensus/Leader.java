@@ -15,6 +15,7 @@ import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Orders entries, feeds the other members, keeps the roster in line with the directory, and knows when to go. */
@@ -27,7 +28,7 @@ final class Leader implements Role {
     private final Chain chain;
     private final TermProof proof;
     private final long electedAt;
-    private final List<Feeder> feeders = new ArrayList<>(4);
+    private Feeder[] feeders = {};
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
 
@@ -101,7 +102,7 @@ final class Leader implements Role {
     }
 
     private RosterPlanner planner() {
-        return new RosterPlanner(replica, feeders, mayStep());
+        return new RosterPlanner(replica, this::feeder, mayStep());
     }
 
     /**
@@ -133,12 +134,9 @@ final class Leader implements Role {
     private void matchFeedersToRoster() {
         Roster roster = chain.roster();
         changing = roster.target() != roster.generation();
-        feeders.removeIf(feeder -> roster.member(feeder.node) == null);
-        for (Roster.Member member : roster.members()) {
-            if (member.node() != host.self() && feeder(member.node()) == null) {
-                feeders.add(new Feeder(replica, proof, member.node()));
-            }
-        }
+        feeders = roster.members().stream().map(Roster.Member::node).filter(node -> node != host.self())
+                .map(node -> Objects.requireNonNullElseGet(feeder(node), () -> new Feeder(replica, proof, node)))
+                .toArray(Feeder[]::new);
     }
 
     private @Nullable Feeder feeder(int node) {
@@ -197,6 +195,15 @@ final class Leader implements Role {
     private void reviewRoster() {
         rosterDue = true;
         replica.flushSoon();
+    }
+
+    @Override
+    public long prefetch(int depth) {
+        long sum = feeders.length + unsealed.size() + head.index();
+        for (int i = 0; depth > 0 && i < feeders.length; i++) {
+            sum += feeders[i].matched();
+        }
+        return sum;
     }
 
     @Override

@@ -34,7 +34,6 @@ public final class Replica {
     final Host host;
     final Observer observer;
     final Chain chain;
-    private final Runnable onSynced = this::synced;
 
     private Promise promise;
     private long term;
@@ -60,9 +59,9 @@ public final class Replica {
         chain = new Chain(shard, host, saved);
         promise = saved.promise();
         Control newest = chain.reign().control();
-        if (newest != null && chain.last().term() >= promise.term()) {
+        if (newest != null && chain.lastTerm() >= promise.term()) {
             // After damage the saved promise may be older than the log, which then has the better proof.
-            int votedFor = chain.last().term() == promise.term() ? promise.votedFor() : 0;
+            int votedFor = chain.lastTerm() == promise.term() ? promise.votedFor() : 0;
             promise = new Promise(newest.proof(), votedFor, promise.blank());
         }
         term = promise.term();
@@ -128,7 +127,7 @@ public final class Replica {
                 return Rejection.FALSE_ACK;
             }
             leading.onAck(from, ack, held);
-        } else if (ofThisTerm && news && !ahead && !held && chain.last().term() == term) {
+        } else if (ofThisTerm && news && !ahead && !held && chain.lastTerm() == term) {
             return Rejection.FALSE_ACK;
         }
         if (ofThisTerm && news && tally.isMember(from)) {
@@ -203,7 +202,7 @@ public final class Replica {
         // A seat that was only in the entries being replaced was never another's to take.
         Chain.Reign before = chain.reignAt(run.first().index() - 1);
         boolean replaces = run.first().index() <= chain.lastIndex();
-        chain.append(run, onSynced);
+        chain.append(run, this);
         if (replaces || run.first().body() instanceof Control) {
             tally = replaces ? new Tally(chain, host.peers()) : tally.reseated();
             if (before.roster().seats(host.self(), voice.nonce())
@@ -239,7 +238,7 @@ public final class Replica {
         }
     }
 
-    private void synced() {
+    void synced() {
         if (closed) {
             return;
         }
@@ -343,6 +342,14 @@ public final class Replica {
         }
     }
 
+    /** See {@link Prefetch}. */
+    long prefetch(int depth) {
+        return depth == 0
+                ? term + leader
+                : chain.prefetch(depth - 1) + tally.prefetch(depth - 1) + voice.nonce()
+                        + (depth == 1 ? Prefetch.header(role) + Prefetch.header(observer) : role.prefetch(depth - 2));
+    }
+
     /** Says all that has gathered since the last flush. */
     public void flush() {
         if (closed) {
@@ -384,6 +391,7 @@ public final class Replica {
 
     /** Runs the timers, and returns whether they need to run again soon. */
     public boolean tick() {
+        chain.tick();
         reviewStanding();
         if (reads != null) {
             reads.tick();

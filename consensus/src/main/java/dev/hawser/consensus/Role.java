@@ -7,4 +7,7 @@ sealed interface Role permits Follower, Leader {
 
     /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
     boolean isLed();
+
+    /** See {@link Prefetch}. */
+    long prefetch(int depth);
 }

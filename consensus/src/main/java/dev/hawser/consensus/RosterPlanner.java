@@ -7,6 +7,7 @@ import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,11 @@ final class RosterPlanner {
     private final Replica replica;
     private final Membership membership;
     private final Roster current;
-    private final List<Feeder> feeders;
+    private final IntFunction<@Nullable Feeder> feeders;
     private final boolean mayStep;
 
     /** {@code mayStep} is whether the current roster, and an entry of this term, are committed. */
-    RosterPlanner(Replica replica, List<Feeder> feeders, boolean mayStep) {
+    RosterPlanner(Replica replica, IntFunction<@Nullable Feeder> feeders, boolean mayStep) {
         this.replica = replica;
         this.feeders = feeders;
         this.mayStep = mayStep;
@@ -58,7 +59,7 @@ final class RosterPlanner {
     private boolean incomingAreFit() {
         int fit = 0;
         for (int node : current.incoming()) {
-            Feeder feeder = feeder(node);
+            Feeder feeder = feeders.apply(node);
             if (feeder == null || feeder.isFit()) {
                 fit++;
             } else if (!current.voters().contains(node)) {
@@ -77,7 +78,7 @@ final class RosterPlanner {
         Roster.Member seat = current.member(node);
         long nonce = seat == null ? 0 : seat.nonce();
         long floor = seat == null ? 0 : seat.keyFloor();
-        Feeder feeder = feeder(node);
+        Feeder feeder = feeders.apply(node);
         Voice voice = feeder == null ? null : feeder.voice();
         // Being near includes holding the newest roster, so a delayed ack from an earlier boot cannot unseat a later.
         if (feeder != null && voice != null && voice.standing() != Standing.SURE && feeder.isNear()) {
@@ -89,9 +90,5 @@ final class RosterPlanner {
         // A leader that wrote its own key's retirement could seal nothing after it, so it leaves that to the next.
         boolean ownKey = node == replica.host.self() && membership.keyFloor(node) > replica.host.keyRank();
         return new Roster.Member(node, nonce, mayStep && !ownKey ? Math.max(floor, membership.keyFloor(node)) : floor);
-    }
-
-    private @Nullable Feeder feeder(int node) {
-        return feeders.stream().filter(feeder -> feeder.node == node).findFirst().orElse(null);
     }
 }

@@ -32,6 +32,7 @@ final class Tally {
     private final Chain chain;
     private final Peers peers;
     private final Quorum quorum;
+    private final int members;
     private final long[] seats;
     private @Nullable Map<Integer, Ahead> ahead;
 
@@ -39,11 +40,12 @@ final class Tally {
     Tally(Chain chain, Peers peers) {
         this.chain = chain;
         this.peers = peers;
-        List<Roster.Member> members = chain.roster().members();
-        seats = new long[members.size() * WORDS];
-        for (int seat = 0; seat < members.size(); seat++) {
-            seats[seat * WORDS + NODE] = members.get(seat).node();
-            seats[seat * WORDS + SEATED_NONCE] = members.get(seat).nonce();
+        List<Roster.Member> seated = chain.roster().members();
+        members = seated.size();
+        seats = new long[members * WORDS];
+        for (int seat = 0; seat < members; seat++) {
+            seats[seat * WORDS + NODE] = seated.get(seat).node();
+            seats[seat * WORDS + SEATED_NONCE] = seated.get(seat).nonce();
         }
         quorum = new Quorum(chain.roster());
     }
@@ -65,8 +67,17 @@ final class Tally {
         return quorum;
     }
 
+    /** See {@link Prefetch}. */
+    long prefetch(int depth) {
+        return switch (depth) {
+            case 0 -> members;
+            case 1 -> seats.length + quorum.prefetch();
+            default -> seats[seats.length / 3] + seats[2 * seats.length / 3] + seats[seats.length - 1];
+        };
+    }
+
     int members() {
-        return seats.length / WORDS;
+        return members;
     }
 
     int member(int seat) {

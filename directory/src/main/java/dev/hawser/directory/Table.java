@@ -1,6 +1,7 @@
 package dev.hawser.directory;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * and no removal: every node keeps every tenant and credential, so their size counts.
  */
 final class Table<K, V> {
+    /** A slot's hash is written before its value. It saves a lookup from visiting other keys' values, which are cold. */
+    private record Slots<V>(AtomicReferenceArray<@Nullable V> values, AtomicIntegerArray hashes) {
+        Slots(int length) {
+            this(new AtomicReferenceArray<>(length), new AtomicIntegerArray(length));
+        }
+    }
+
     private final Function<V, K> keyOf;
-    private volatile AtomicReferenceArray<@Nullable V> slots = new AtomicReferenceArray<>(16);
+    private volatile Slots<V> slots = new Slots<>(16);
     private final AtomicInteger size = new AtomicInteger();
 
     Table(Function<V, K> keyOf) {
@@ -22,18 +30,14 @@ final class Table<K, V> {
 
     @Nullable
     V get(K key) {
-        AtomicReferenceArray<@Nullable V> seen = slots;
-        for (int slot = home(seen, key);; slot = (slot + 1) & (seen.length() - 1)) {
-            V value = seen.get(slot);
-            if (value == null || keyOf.apply(value).equals(key)) {
-                return value;
-            }
-        }
+        Slots<V> seen = slots;
+        int slot = find(seen, key);
+        return slot < 0 ? null : seen.values.get(slot);
     }
 
     void put(V value) {
-        if (size.get() >= slots.length() / 3 * 2) {
-            AtomicReferenceArray<@Nullable V> larger = new AtomicReferenceArray<>(slots.length() * 2);
+        if (size.get() >= slots.values.length() / 3 * 2) {
+            Slots<V> larger = new Slots<>(slots.values.length() * 2);
             values().forEach(each -> store(larger, each));
             slots = larger;
         }
@@ -47,24 +51,37 @@ final class Table<K, V> {
     }
 
     Stream<V> values() {
-        AtomicReferenceArray<@Nullable V> seen = slots;
+        AtomicReferenceArray<@Nullable V> seen = slots.values;
         return IntStream.range(0, seen.length()).boxed().flatMap(slot -> Stream.ofNullable(seen.get(slot)));
     }
 
     /** Returns whether the key was new. */
-    private boolean store(AtomicReferenceArray<@Nullable V> into, V value) {
+    private boolean store(Slots<V> into, V value) {
         K key = keyOf.apply(value);
-        for (int slot = home(into, key);; slot = (slot + 1) & (into.length() - 1)) {
-            V old = into.get(slot);
-            if (old == null || keyOf.apply(old).equals(key)) {
-                into.set(slot, value);
-                return old == null;
+        int found = find(into, key);
+        int slot = found < 0 ? ~found : found;
+        into.hashes.set(slot, hash(key));
+        into.values.set(slot, value);
+        return found < 0;
+    }
+
+    /** The key's slot, or the complement of the free one where it would go. */
+    private int find(Slots<V> in, K key) {
+        int hash = hash(key);
+        int mask = in.values.length() - 1;
+        for (int slot = hash & mask;; slot = (slot + 1) & mask) {
+            V value = in.values.get(slot);
+            if (value == null) {
+                return ~slot;
+            }
+            if (in.hashes.get(slot) == hash && keyOf.apply(value).equals(key)) {
+                return slot;
             }
         }
     }
 
-    private int home(AtomicReferenceArray<@Nullable V> in, K key) {
+    private int hash(K key) {
         // Names such as t1, t2, t3 have consecutive hash codes; the multiplication spreads them.
-        return (int) ((key.hashCode() * 0x9E3779B97F4A7C15L) >>> 33) & (in.length() - 1);
+        return (int) ((key.hashCode() * 0x9E3779B97F4A7C15L) >>> 33);
     }
 }

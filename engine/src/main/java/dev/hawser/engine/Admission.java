@@ -13,7 +13,7 @@ final class Admission {
     /** Tenants share slots by their secret ids, so memory is fixed and nobody can choose a neighbour. */
     private static final int SLOTS = 1024;
 
-    private final long limit;
+    private volatile long limit;
     private final AtomicLong total = new AtomicLong();
     private final AtomicLongArray bySlot = new AtomicLongArray(SLOTS);
 
@@ -24,12 +24,20 @@ final class Admission {
     boolean enter(Id128 tenant, long cost) {
         long used = total.get();
         long own = bySlot.get(slot(tenant));
-        if (used + cost > limit || (used > limit / 4 && own > (limit - used) / 4)) {
+        if (used >= limit || (used > limit / 4 && own > (limit - used) / 4)) {
             return false;
         }
         total.addAndGet(cost);
         bySlot.addAndGet(slot(tenant), cost);
         return true;
+    }
+
+    void limitTo(long newLimit) {
+        limit = newLimit;
+    }
+
+    long used() {
+        return total.get();
     }
 
     void leave(Id128 tenant, long cost) {

@@ -43,6 +43,11 @@ final class Appends {
         loop = set.loop;
     }
 
+    /** See {@link Prefetch}. */
+    long prefetch() {
+        return proposedBytes + proposed.size();
+    }
+
     void submit(PendingAppend append) {
         if (!append.isStillAllowed()) {
             return;
@@ -159,6 +164,7 @@ final class Appends {
             }
             PendingAppend append = release();
             loop.counters.add(Counters.Kind.APPENDS, 1);
+            set.throttle.served(loop.now() - append.arrivedAt);
             append.answer(appended(append, append.lastVersion, position, false));
         }
     }

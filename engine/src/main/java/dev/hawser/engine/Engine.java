@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.consensus.Prefetch;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
@@ -74,7 +75,7 @@ public final class Engine {
             boolean firstBoot) {
         boot = platform.random().nextLong();
         loop = new Loop(settings, platform, directory, store);
-        proofs = new Proofs(directory);
+        proofs = new Proofs(directory, settings.rememberedSignatures());
         gate = new Gate(settings.node(), directory, proofs, loop.counters.rejections());
         liveness = new Liveness(loop, boot);
         flusher = new Flusher(loop, signer);
@@ -97,7 +98,7 @@ public final class Engine {
 
     /** Does one turn's work, and returns the nanoseconds until the next is due, unless a wake comes first. */
     public long step() {
-        loop.readClock();
+        loop.startTurn();
         if (loop.store.health() == Store.Health.FAILED) {
             return SECOND_NANOS;
         }
@@ -194,15 +195,35 @@ public final class Engine {
         if (!passed.isEmpty()) {
             long bytes = Math.max(encodedBytes, entryWeight(passed));
             waitingFrameBytes.addAndGet(bytes);
-            long arrivedAt = loop.platform.nanos();
-            loop.post(() -> {
-                frameWaitNanos = Math.max(frameWaitNanos, loop.platform.nanos() - arrivedAt);
-                waitingFrameBytes.addAndGet(-bytes);
-                passed.forEach(this::dispatch);
-            });
+            loop.post(new Arrival(passed, bytes, loop.platform.nanos()));
             if (loop.settings.frugal()) {
                 loop.platform.wake();
             }
+        }
+    }
+
+    /** A frame that has passed the gate, and waits for the loop. */
+    private final class Arrival implements Errand {
+        private final List<Verified> messages;
+        private final long bytes;
+        private final long arrivedAt;
+
+        Arrival(List<Verified> messages, long bytes, long arrivedAt) {
+            this.messages = messages;
+            this.bytes = bytes;
+            this.arrivedAt = arrivedAt;
+        }
+
+        @Override
+        public void announce(Prefetch prefetch) {
+            prefetch.want(messages);
+        }
+
+        @Override
+        public void run() {
+            frameWaitNanos = Math.max(frameWaitNanos, loop.platform.nanos() - arrivedAt);
+            waitingFrameBytes.addAndGet(-bytes);
+            messages.forEach(Engine.this::dispatch);
         }
     }
 

@@ -5,22 +5,27 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.message.Parcel;
+import dev.hawser.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
 final class Flusher {
     private static final int FRAME_BYTES = 1 << 20;
     private static final int STATEMENTS_PER_SEAL = 1 << 16;
 
-    private record Sync(long ticket, long startedAt, List<Runnable> tasks) {}
+    private record Sync(long ticket, long startedAt, List<Runnable> tasks, int[] shards) {}
 
     private static final class Outgoing {
         final int node;
-        List<Message> messages = new ArrayList<>();
+        List<Parcel> messages = new ArrayList<>();
         int bytes;
+        boolean hadRoom;
 
         Outgoing(int node) {
             this.node = node;
@@ -34,6 +39,9 @@ final class Flusher {
     private final List<Hash> statements = new ArrayList<>();
     private final List<Consumer<Seal>> sealed = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
+    private IntStream.Builder syncing = IntStream.builder();
+    private final WireWriter scratch = new WireWriter();
+    private @Nullable Parcel lastSent;
     private boolean unsent;
     private long syncedAt;
     private long statementsSealed;
@@ -66,13 +74,29 @@ final class Flusher {
         afterSync.add(task);
     }
 
+    void afterSync(int shard, Runnable task) {
+        syncing.add(shard);
+        afterSync(task);
+    }
+
+    /** Asks the link once a frame, since its counters belong to another core. */
+    boolean hasRoom(int node) {
+        Outgoing to = outgoing(node);
+        to.hadRoom = to.hadRoom || loop.platform.hasRoom(node);
+        return to.hadRoom;
+    }
+
     void send(int node, Message message) {
         Outgoing to = outgoing(node);
         int bytes = weight(message);
         if (to.bytes + bytes > FRAME_BYTES || to.messages.size() == Frame.MAX_MESSAGES) {
             transmit(to);
         }
-        to.messages.add(message);
+        // A replica says the same to each of its peers in turn.
+        if (lastSent == null || !lastSent.holds(message)) {
+            lastSent = Parcel.of(message, scratch);
+        }
+        to.messages.add(lastSent);
         to.bytes += bytes;
         unsent = true;
     }
@@ -97,9 +121,10 @@ final class Flusher {
     }
 
     private void transmit(Outgoing to) {
+        to.hadRoom = false;
         if (!to.messages.isEmpty()) {
             loop.counters.add(Counters.Kind.FRAMES_SENT, 1);
-            loop.platform.send(to.node, new Frame(loop.cluster(), to.messages));
+            loop.platform.send(to.node, to.messages);
             to.messages = new ArrayList<>(to.messages.size());
             to.bytes = 0;
         }
@@ -118,6 +143,7 @@ final class Flusher {
         sealAll();
         if (unsent) {
             unsent = false;
+            lastSent = null;
             outgoing.forEach(this::transmit);
         }
     }
@@ -126,7 +152,8 @@ final class Flusher {
         long ticket = loop.store.flush();
         if (!afterSync.isEmpty()) {
             loop.counters.add(Counters.Kind.FLUSHES, 1);
-            syncs.add(new Sync(ticket, loop.now(), afterSync));
+            syncs.add(new Sync(ticket, loop.now(), afterSync, syncing.build().toArray()));
+            syncing = IntStream.builder();
             afterSync = new ArrayList<>(afterSync.size());
         }
     }
@@ -158,7 +185,12 @@ final class Flusher {
         long synced = loop.store.synced();
         while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
             syncedAt = loop.now();
-            syncs.removeFirst().tasks.forEach(Runnable::run);
+            Sync sync = syncs.removeFirst();
+            for (int shard : sync.shards) {
+                loop.prefetch.want(shard);
+            }
+            loop.prefetch.load();
+            sync.tasks.forEach(Runnable::run);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.consensus.Prefetch;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Tenant;
@@ -44,11 +45,16 @@ final class FrontDoor {
         this.shards = shards;
         directory = loop.directory;
         reads = new Reads(shards);
-        appending = new Admission(Math.max(loop.settings.queueBytes() / 3, 2L * Limits.APPEND_BYTES));
+        appending = new Admission(shards.throttle.limit(loop.now(), 0));
+    }
+
+    void tick() {
+        appending.limitTo(shards.throttle.limit(loop.now(), appending.used()));
+        reviewCurrency();
     }
 
     /** An old disk may hold a credential that has since been revoked. */
-    void tick() {
+    private void reviewCurrency() {
         if (notCurrent == null || shards.anySure()) {
             notCurrent = null;
         } else if (shards.all().isEmpty()) {
@@ -184,8 +190,21 @@ final class FrontDoor {
             reply.accept(answer);
         }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
         pending.precedents = Precedents.ahead(loop.store, shard, draft);
-        loop.post(() -> shard.appends.submit(pending));
+        loop.post(new Submission(id, shard, pending));
         return null;
+    }
+
+    private record Submission(int id, HostedShard shard, PendingAppend append) implements Errand {
+        @Override
+        public void announce(Prefetch prefetch) {
+            prefetch.want(id);
+            prefetch.note(shard.appends.prefetch() + append.draft.prefetch());
+        }
+
+        @Override
+        public void run() {
+            shard.appends.submit(append);
+        }
     }
 
     private @Nullable Reply read(Request.Read read, Tenant tenant, long version, Consumer<Reply> reply) {

@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.consensus.Prefetch;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.Store;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
 final class Loop {
     private static final int REMEMBERED_ALARMS = 32;
+    private static final int TASKS_AT_ONCE = 16;
     private static final long TURN_NANOS = 4_000_000;
 
     final Settings settings;
@@ -21,8 +23,10 @@ final class Loop {
     final Directory directory;
     final Store store;
     final Counters counters = new Counters();
+    final Prefetch prefetch;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Runnable> taken = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<String> alarms = new ArrayDeque<>();
     /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
@@ -34,6 +38,7 @@ final class Loop {
         this.platform = platform;
         this.directory = directory;
         this.store = store;
+        prefetch = new Prefetch(directory.shardCount());
         now = platform.nanos();
     }
 
@@ -50,7 +55,8 @@ final class Loop {
         return now;
     }
 
-    void readClock() {
+    void startTurn() {
+        prefetch.newTurn();
         now = platform.nanos();
     }
 
@@ -77,13 +83,26 @@ final class Loop {
 
     /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */
     void runPosted() {
-        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
-            task.run();
+        while (!taken.isEmpty() || takeSome()) {
+            taken.remove().run();
             runDeferred();
             if (platform.nanos() - now > TURN_NANOS) {
                 return;
             }
         }
+    }
+
+    private boolean takeSome() {
+        for (Runnable task; taken.size() < TASKS_AT_ONCE && (task = inbox.poll()) != null;) {
+            taken.add(task);
+        }
+        for (Runnable task : taken) {
+            if (task instanceof Errand errand) {
+                errand.announce(prefetch);
+            }
+        }
+        prefetch.load();
+        return !taken.isEmpty();
     }
 
     void runDeferred() {
@@ -95,7 +114,7 @@ final class Loop {
     /** Says whether arrivals need to wake the loop, and returns whether any are waiting. */
     boolean rest(boolean gather) {
         gathering = gather;
-        return !inbox.isEmpty();
+        return !inbox.isEmpty() || !taken.isEmpty();
     }
 
     void alarm(String message) {

@@ -14,6 +14,7 @@ final class PendingAppend extends Pending {
     final long bytesPerSecond;
     /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
     final long deadline;
+    final long arrivedAt;
 
     /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
     boolean provedFresh;
@@ -29,6 +30,7 @@ final class PendingAppend extends Pending {
         this.draft = draft;
         this.expectedVersion = expectedVersion;
         this.bytesPerSecond = bytesPerSecond;
-        deadline = loop.platform.nanos() + 3 * loop.settings.failureNanos();
+        arrivedAt = loop.platform.nanos();
+        deadline = arrivedAt + 3 * loop.settings.failureNanos();
     }
 }

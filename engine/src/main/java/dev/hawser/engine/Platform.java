@@ -1,6 +1,7 @@
 package dev.hawser.engine;
 
-import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Parcel;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -21,8 +22,8 @@ public interface Platform {
     /** Runs a task that may wait for the disk, away from the event loop. {@code bulk} tasks must not delay others. */
     void offload(boolean bulk, Runnable task);
 
-    /** Encodes a frame with {@link Frame#write}, off the event loop, and sends it; drops it if there is no link. */
-    void send(int node, Frame frame);
+    /** Encodes a frame with {@link Parcel#writeFrame}, off the event loop, and sends it; drops it if there is no link. */
+    void send(int node, List<Parcel> frame);
 
     /** Whether the link to a node is up and has room for more entries. */
     boolean hasRoom(int node);

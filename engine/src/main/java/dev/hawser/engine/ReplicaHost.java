@@ -133,6 +133,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public void afterSync(int shard, Runnable task) {
+        flusher.afterSync(shard, task);
+    }
+
+    @Override
     public @Nullable Position storedPosition(int shard, long index) {
         Store.Slot slot = loop.store.slot(shard, index);
         return slot == null ? null : slot.position();
@@ -192,7 +197,7 @@ final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean hasRoom(int node) {
-        return loop.platform.hasRoom(node);
+        return flusher.hasRoom(node);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.protocol.crypto.SealChecker;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,6 +36,11 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
 
     public long pulseMillis() {
         return failureMillis / 6;
+    }
+
+    /** At 32 bytes each. For a large node, about as many as its peers make in 40 s at full load. */
+    int rememberedSignatures() {
+        return Math.clamp(queueBytes / 256, SealChecker.FEW_SIGNATURES, 1 << 17);
     }
 
     long failureNanos() {

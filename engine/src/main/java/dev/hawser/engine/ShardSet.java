@@ -27,6 +27,7 @@ final class ShardSet {
     final ReplicaHost host;
     final Waits waits;
     final Repairs repairs;
+    final Throttle throttle;
     final Proposals proposals = new Proposals();
 
     private final AtomicReferenceArray<@Nullable HostedShard> byId;
@@ -47,6 +48,7 @@ final class ShardSet {
         this.host = host;
         this.repairs = repairs;
         waits = new Waits(loop);
+        throttle = new Throttle(loop.settings, loop.now());
         byId = new AtomicReferenceArray<>(loop.directory.shardCount() + 1);
     }
 
@@ -75,6 +77,7 @@ final class ShardSet {
                     && shard.replica.chain().roster().target() <= loop.directory.orderedGeneration(id)) {
                 // A directory copy that is older than the replica's own roster is no reason to delete anything.
                 byId.set(id + 1, null);
+                loop.prefetch.track(id, null);
                 hosted.remove(shard);
                 shard.drop();
                 loop.store.drop(id);
@@ -91,6 +94,7 @@ final class ShardSet {
         HostedShard shard = new HostedShard(id, this, saved, nonce);
         hosted.add(shard);
         byId.set(id + 1, shard);
+        loop.prefetch.track(id, shard.replica);
     }
 
     /** From any thread. */

@@ -9,7 +9,7 @@ import dev.hawser.node.links.LinkHost;
 import dev.hawser.node.links.LinkSettings;
 import dev.hawser.node.links.PeerLinks;
 import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Parcel;
 import dev.hawser.storage.Store;
 import dev.hawser.transport.Refusal;
 import java.io.IOException;
@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -116,8 +117,8 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public void send(int node, Frame frame) {
-        links.send(node, frame::write);
+    public void send(int node, List<Parcel> frame) {
+        links.send(node, out -> Parcel.writeFrame(directory.cluster(), frame, out));
     }
 
     @Override

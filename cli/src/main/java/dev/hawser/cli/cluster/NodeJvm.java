@@ -73,13 +73,15 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders", "-XX:-UsePerfData",
-                "-Dio.netty.jfr.enabled=false", "-Xlog:aot*=off,cds*=off", "-XX:+ExitOnOutOfMemoryError",
+                "-Dio.netty.jfr.enabled=false", "-Dio.netty.leakDetection.level=disabled", "-Xlog:aot*=off,cds*=off",
+                "-XX:+ExitOnOutOfMemoryError",
                 "-Xmx" + heapMib() + "m",
                 "-XX:ActiveProcessorCount=" + coresPerProcess()));
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
             command.addAll(heapMib() < 512 || coresPerProcess() == 1
                     ? List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=256m")
-                    : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+                    : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1",
+                            "-XX:NewSize=" + heapMib() / 4 + "m"));
         }
         if (crowded()) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.
@@ -88,7 +90,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             // The optimising compiler would take half the machine for minutes, to do the same work in every process.
             command.add("-XX:TieredStopAtLevel=1");
         }
-        command.addAll(List.of("-Xms" + Math.min(heapMib(), 1024) / 2 + "m", "-XX:+UseTransparentHugePages"));
+        command.addAll(List.of("-Xms" + heapMib() / 2 + "m", "-XX:+UseTransparentHugePages"));
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {
             command.add("-XX:AOTCache=" + cache);

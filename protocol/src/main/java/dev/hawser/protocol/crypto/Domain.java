@@ -5,13 +5,30 @@ import java.nio.charset.StandardCharsets;
 
 /** What a hash is of. Each digest starts with its domain's tag, so one kind of statement never passes for another. */
 public enum Domain {
-    GENESIS("hw1.genesis"), ORIGIN("hw1.origin"), EVENT("hw1.event"), BODY("hw1.body"), CONTROL("hw1.control"), OWNER(
-            "hw1.owner"), ENTRY("hw1.entry"), BRANCH("hw1.branch"), SEAL("hw1.seal"), VOTE("hw1.vote"), CHECKPOINT(
-                    "hw1.checkpoint"), ENROLMENT("hw1.enrolment"), VOUCH("hw1.vouch"), ORDER("hw1.order"), ABSENCE(
-                            "hw1.absence"), CREDENTIAL("hw1.credential"), TOKEN(
-                                    "hw1.token"), STREAM_KEY(
-                                            "hw1.stream"), EVENT_KEY(
-                                                    "hw1.id"), KEY_IN_USE("hw1.in-use"), ATTESTATION("hw1.attestation");
+    // @formatter:off
+    GENESIS("hw1.genesis"),
+    ORIGIN("hw1.origin"),
+    EVENT("hw1.event"),
+    BODY("hw1.body"),
+    CONTROL("hw1.control"),
+    OWNER("hw1.owner"),
+    ENTRY("hw1.entry"),
+    BRANCH("hw1.branch"),
+    SEAL("hw1.seal"),
+    VOTE("hw1.vote"),
+    CHECKPOINT("hw1.checkpoint"),
+    ENROLMENT("hw1.enrolment"),
+    VOUCH("hw1.vouch"),
+    ORDER("hw1.order"),
+    ABSENCE("hw1.absence"),
+    CREDENTIAL("hw1.credential"),
+    TOKEN("hw1.token"),
+    STREAM_KEY("hw1.stream"),
+    EVENT_KEY("hw1.id"),
+    KEY_IN_USE("hw1.in-use"),
+    ATTESTATION("hw1.attestation"),
+    CHECKED("hw1.checked");
+    // @formatter:on
 
     @SuppressWarnings("ImmutableEnumChecker") // never written, and never handed out
     private final byte[] tag;

@@ -4,21 +4,21 @@ import dev.hawser.api.KeyRank;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies seals, paying for each enrolment and each flush's signature once. Thread-safe; one for each node. */
 public final class SealChecker {
-    private static final int REMEMBERED_SIGNATURES = 4096;
+    public static final int FEW_SIGNATURES = 512;
 
     private record Checked(Hash root, Enrolment signer, byte[] signature) {}
 
-    /** A flush's statements arrive in order, so each shares most of its path with the one before. */
-    private static final class RecentBranches implements Seal.Branches {
+    /** A flush's statements arrive in order, so each shares its signature and most of its path with the one before. */
+    private static final class Recent implements Seal.Branches {
         private record Branch(Hash left, Hash right, Hash parent) {}
 
         private final @Nullable Branch[] byLevel = new Branch[Seal.MAX_DEPTH];
+        private @Nullable Checked last;
 
         @Override
         public Hash of(int level, Hash left, Hash right) {
@@ -31,32 +31,42 @@ public final class SealChecker {
         }
     }
 
-    private final ThreadLocal<RecentBranches> recent = ThreadLocal.withInitial(RecentBranches::new);
+    private final ThreadLocal<Recent> recent = ThreadLocal.withInitial(Recent::new);
     private final Hash cluster;
     private final IntFunction<@Nullable VerifyingKey> authorities;
     private final Map<Enrolment, VerifyingKey.Verifier> enrolled = new ConcurrentHashMap<>();
-    private final AtomicReferenceArray<@Nullable Checked> checked = new AtomicReferenceArray<>(REMEMBERED_SIGNATURES);
+    private final CheckedSeals checked;
 
     /** {@code authorities} gives the key of each authority epoch, or null for one that is not known. */
     public SealChecker(Hash cluster, IntFunction<@Nullable VerifyingKey> authorities) {
+        this(cluster, authorities, FEW_SIGNATURES);
+    }
+
+    public SealChecker(Hash cluster, IntFunction<@Nullable VerifyingKey> authorities, int rememberedSignatures) {
+        checked = new CheckedSeals(rememberedSignatures);
         this.cluster = cluster;
         this.authorities = authorities;
     }
 
     /** Whether an enrolled key sealed the statement. Whether that key may still speak is for the caller to decide. */
     public boolean verifies(Seal seal, Hash statement) {
-        Hash root = seal.root(statement, recent.get());
-        int slot = (int) root.a() & (REMEMBERED_SIGNATURES - 1);
-        Checked known = checked.get(slot);
-        if (known != null && known.root.equals(root) && known.signer.equals(seal.signer())
-                && Arrays.equals(known.signature, seal.signature())) {
+        Recent seen = recent.get();
+        Hash root = seal.root(statement, seen);
+        Checked last = seen.last;
+        if (last != null && last.root.equals(root) && last.signer.equals(seal.signer())
+                && Arrays.equals(last.signature, seal.signature())) {
             return true;
         }
-        VerifyingKey.Verifier verifier = verifier(seal.signer());
-        if (verifier == null || !verifier.signed(Seal.signedDigest(cluster, seal.signer(), root), seal.signature())) {
-            return false;
+        Hash digest = CheckedSeals.digest(root, seal);
+        if (!checked.contains(digest)) {
+            VerifyingKey.Verifier verifier = verifier(seal.signer());
+            if (verifier == null
+                    || !verifier.signed(Seal.signedDigest(cluster, seal.signer(), root), seal.signature())) {
+                return false;
+            }
+            checked.add(digest);
         }
-        checked.set(slot, new Checked(root, seal.signer(), seal.signature()));
+        seen.last = new Checked(root, seal.signer(), seal.signature());
         return true;
     }
 

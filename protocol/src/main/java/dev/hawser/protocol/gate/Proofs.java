@@ -23,8 +23,12 @@ public final class Proofs {
     private final SealChecker seals;
 
     public Proofs(Membership membership) {
+        this(membership, SealChecker.FEW_SIGNATURES);
+    }
+
+    public Proofs(Membership membership, int rememberedSignatures) {
         this.membership = membership;
-        this.seals = new SealChecker(membership.cluster(), membership::authority);
+        this.seals = new SealChecker(membership.cluster(), membership::authority, rememberedSignatures);
     }
 
     public boolean verifies(Seal seal, Hash statement) {

@@ -23,6 +23,7 @@ public final class Draft {
 
     private final byte[] encoded;
     private final int namesEnd;
+    private final int weight;
     private final Id128 tenantId;
     private final String tenant;
     private final String stream;
@@ -57,6 +58,7 @@ public final class Draft {
         }
         eventDigests = List.of(digests);
         eventKeys = List.of(keys);
+        weight = ENTRY_BYTES + Math.max(encoded.length, LEAST_EVENT_BYTES * keys.length);
     }
 
     private static byte[] encode(Id128 tenantId, String tenant, String stream, Id128 salt, List<Event> events) {
@@ -150,6 +152,11 @@ public final class Draft {
     }
 
     public int weight() {
-        return ENTRY_BYTES + Math.max(encoded.length, LEAST_EVENT_BYTES * eventKeys.size());
+        return weight;
+    }
+
+    /** Brings what a leader reads of this into the processor's cache. The result means nothing. */
+    public long prefetch() {
+        return encoded[0] + tenantId.low() + streamKey.low() + eventKeys.getFirst().low() + eventDigests.getFirst().a();
     }
 }

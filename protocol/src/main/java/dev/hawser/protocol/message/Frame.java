@@ -42,7 +42,11 @@ public record Frame(Hash cluster, List<Message> messages) {
     private static final int FORMAT = 1;
 
     public void write(WireWriter out) {
-        cluster.write(out.u8(FORMAT)).list(messages, Frame::write);
+        begin(cluster, out).list(messages, Frame::write);
+    }
+
+    static WireWriter begin(Hash cluster, WireWriter out) {
+        return cluster.write(out.u8(FORMAT));
     }
 
     public static Frame read(WireReader in) {
@@ -54,7 +58,7 @@ public record Frame(Hash cluster, List<Message> messages) {
         return frame;
     }
 
-    private static void write(Message message, WireWriter out) {
+    static void write(Message message, WireWriter out) {
         switch (message) {
             case Ack m -> m.voice().write(m.synced().write(start(0, m, out).number(m.term())))
                     .number(m.resendAfter() + 1).bool(m.wantsProof()).number(m.echo());

@@ -10,6 +10,7 @@ import dev.hawser.engine.Engine;
 import dev.hawser.engine.Platform;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.message.Frame;
+import dev.hawser.protocol.message.Parcel;
 import dev.hawser.storage.LogStore;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
@@ -206,8 +207,9 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public void send(int node, Frame frame) {
-        world.network.send(this, node, frame);
+    public void send(int node, List<Parcel> frame) {
+        world.network.send(this, node,
+                new Frame(world.cluster(), frame.stream().map(Parcel::message).toList()));
     }
 
     @Override

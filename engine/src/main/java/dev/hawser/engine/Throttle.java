@@ -1,0 +1,64 @@
+package dev.hawser.engine;
+
+import dev.hawser.api.Limits;
+
+/**
+ * Sets how many bytes of appends a node takes on at once, from how long they take. A burst, a pause or a failover
+ * makes some appends slow for a moment, and they should wait. Only overload makes even the quickest one slow for
+ * several periods running; a longer queue would then serve no more, and only make every tenant wait.
+ */
+final class Throttle {
+    private static final long PERIOD_NANOS = 100_000_000;
+    private static final int SLOW_PERIODS = 3;
+    /** How long the quickest append is remembered, so that a disk or network that stays slower becomes the norm. */
+    private static final int PERIODS_PER_AGE = 50;
+    private static final long LEAST_BYTES = 512 << 10;
+
+    private final long mostBytes;
+    private final long toleranceNanos;
+    private long limit;
+    private long periodEnd;
+    private long periods;
+    private int slowPeriods;
+    private long quickest = Long.MAX_VALUE;
+    private long quickestOfAge = Long.MAX_VALUE;
+    private long quickestOfLastAge = Long.MAX_VALUE;
+
+    Throttle(Settings settings, long now) {
+        mostBytes = Math.max(settings.queueBytes() / 3, 2L * Limits.APPEND_BYTES);
+        // An append waits for up to six pauses between flushes, which is not queueing.
+        toleranceNanos = 6_000_000 + 6_000 * settings.maxGatherMicros();
+        limit = mostBytes;
+        periodEnd = now;
+    }
+
+    void served(long tookNanos) {
+        quickest = Math.min(quickest, tookNanos);
+    }
+
+    /** Call it several times a period. */
+    long limit(long now, long bytesInFlight) {
+        if (now - periodEnd >= 0) {
+            periodEnd = now + PERIOD_NANOS;
+            review(bytesInFlight);
+        }
+        return limit;
+    }
+
+    private void review(long bytesInFlight) {
+        quickestOfAge = Math.min(quickestOfAge, quickest);
+        long queued = quickest == Long.MAX_VALUE ? 0 : quickest - Math.min(quickestOfAge, quickestOfLastAge);
+        slowPeriods = queued > toleranceNanos ? slowPeriods + 1 : 0;
+        if (slowPeriods >= SLOW_PERIODS) {
+            // One tenant alone fills only a quarter of the limit.
+            limit = Math.max(LEAST_BYTES, Math.min(limit, 4 * bytesInFlight) * 2 / 3);
+        } else if (slowPeriods == 0) {
+            limit = Math.min(mostBytes, limit + limit / 16);
+        }
+        quickest = Long.MAX_VALUE;
+        if (++periods % PERIODS_PER_AGE == 0) {
+            quickestOfLastAge = quickestOfAge;
+            quickestOfAge = Long.MAX_VALUE;
+        }
+    }
+}
