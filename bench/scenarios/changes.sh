@@ -26,27 +26,23 @@ scenario_move_shards() {
     report main "took $millis ms"
 }
 
-# The command returns once every node refuses the key, so its time, with a JVM's start, bounds the delay.
+# timed_order ORDER SUBJECT: sets $refused. The tool starts early, so that its JVM's start is not in the measure.
+timed_order() {
+    use_cluster 15
+    schedule
+    standard_load main "${rate:-$((CAPACITY / 5))}"
+    refused=$(tool Orders "$1" $((zero + 2)) "$2")
+}
+
 scenario_revoke_credential() {
-    change_load
-    local id millis
-    id=$(hawser credential create skew-0-0 --json | jq -r .id)
-    millis=$(timed hawser credential revoke "$id")
-    report main "took $millis ms"
+    timed_order revoke skew-0-0
+    report main "$refused"
 }
 
-# A node refuses the removed one once it has applied the order. Metrics may be a second old, so this asks for status.
 scenario_remove_node() {
-    change_load
-    local before ordered applied
-    before=$(hawser status --json | jq .directory_version)
-    ordered=$(timed hawser node remove 15 --no-wait)
-    applied=$(timed await all_past "$before")
+    timed_order remove 15
+    await_loads
     await hawser status --check
-    report main "ordered in $ordered ms, seen on all $applied ms later, rebuilt by second $(($(date +%s) - zero))"
+    report main "$refused"
     discard_cluster
-}
-
-all_past() {
-    hawser status --json | jq -e --argjson version "$1" '[.nodes[] | select(.id != 15) | .directory_version > $version] | all'
 }

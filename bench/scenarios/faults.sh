@@ -25,18 +25,108 @@ scenario_freeze() {
     report main
 }
 
-# Node 5 runs for 50 ms in every 100. It leads a fifth of the shards, and follows the rest.
-scenario_slow_node() {
-    half_load
+# Node 5 still hears from clients, and nothing passes between it and its peers. Nobody is told.
+scenario_cut_off() {
+    troubled_load
+    at 3
+    trouble 0 "$PORT"
+    report main
+    mend
+}
+
+scenario_hung_disk() {
+    troubled_load
+    at 3
+    trouble 600000 0
+    report main
+    mend
+}
+
+# Node 5 runs for 50 ms in every 100, or each of its syncs takes 100 ms longer. It starts out leading a fifth of the
+# shards. The "onset" is the first $MEASURE seconds of that, and the main line is the next.
+scenario_slow_node() { slowed stutter; }
+scenario_slow_disk() { slowed dawdle; }
+
+# The same where node 5 leads nothing from the start.
+scenario_slow_follower() { slowed_follower stutter; }
+scenario_slow_follower_disk() { slowed_follower dawdle; }
+
+slowed() {
+    troubled_cluster
+    schedule
+    standard_load onset "${rate:-$half}"
+    at 0
+    "$1" &
+    local slowing=$!
+    report onset
+    schedule
+    standard_load main "${rate:-$half}"
+    await_loads
+    report main "leads $(metric 5 hawser_replicas_leading)"
+    kill "$slowing"
+    mend
+}
+
+slowed_follower() {
+    troubled_cluster
+    tool Orders demote 5
+    await leads_nothing 5
+    await is_settled
+    schedule
+    standard_load main "${rate:-$half}"
+    at 0
+    "$1" &
+    local slowing=$!
+    report main
+    kill "$slowing"
+    mend
+    hawser shards rebalance --leaders-only >/dev/null
+}
+
+leads_nothing() { (($(metric "$1" hawser_replicas_leading) == 0)); }
+is_settled() { hawser status --json | jq -e '[.shards[].moving_to] | all(. == null)'; }
+
+stutter() {
     local pid
     pid=$(pid_of 5)
-    at 0
-    while (($(date +%s) < zero + MEASURE)); do
+    while :; do
         kill -STOP "$pid" && sleep 0.05
         kill -CONT "$pid" && sleep 0.05
     done
-    report main "leads $(metric 5 hawser_replicas_leading)"
 }
+
+dawdle() {
+    trouble 100 0
+    exec sleep infinity
+}
+
+# A cluster whose nodes run under trouble.c.
+troubled_cluster() {
+    [[ -e $work/trouble.so ]] || gcc -O1 -shared -fPIC -o "$work/trouble.so" "$bench/trouble.c" -ldl
+    if [[ ! -e $cluster/troubled ]] || (($(megabytes "$cluster") > DISK_GB * 1000)); then
+        printf '%63s\n' >"$work/trouble"
+        LD_PRELOAD=$work/trouble.so TROUBLE=$work/trouble new_cluster 5
+        touch "$cluster/troubled"
+    fi
+}
+
+troubled_load() {
+    troubled_cluster
+    schedule
+    standard_load main "${rate:-$half}"
+}
+
+# trouble MILLIS PORT
+trouble() { printf '%-63s\n' "$(pid_of 5) $1 $2" 1<>"$work/trouble"; }
+
+mend() {
+    printf '%63s\n' 1<>"$work/trouble"
+    kill -CONT "$(pid_of 5)"
+    await hawser status --check
+    await leads_again 5
+}
+
+leads_again() { [[ $name == slow-follower* ]] || (($(metric "$1" hawser_replicas_leading) * 6 > SHARDS)); }
 
 # Node 5 comes back with an empty disk, and copies everything that the cluster holds.
 scenario_catching_up() {
@@ -80,6 +170,36 @@ scenario_garbage() {
     sent=$("$(jdk)/bin/java" "$bench/Garbage.java" "$half" $((MEASURE + 2)) $(jq -r '.nodes[].peer' "$cluster/cluster.json"))
     for node in 1 2 3 4 5; do refused=$((refused + $(metric "$node" hawser_connections_refused_total))); done
     report main "garbage $sent, counted as refused $refused"
+}
+
+# Node 5 is stopped, and its keys send the others as many made-up entries as the load has real ones. The first line
+# has no forger. The rate is all of capacity, so that a loss of some shows.
+scenario_forgeries() {
+    use_cluster
+    kill_node 5
+    local kind before sent load=${rate:-$CAPACITY}
+    for kind in none unsealed sealed; do
+        schedule
+        standard_load "$kind" "$load"
+        sent=0 before=$(rejected_from_5)
+        at -3
+        [[ $kind == none ]] || sent=$(tool Forgeries "$cluster/node-5/node.conf" "$kind" "$SHARDS" "$load" $((MEASURE + 2)) \
+            $(seq "$PORT" 3 $((PORT + 9))))
+        await_loads
+        sleep 1
+        report "$kind" "sent $sent, counted as refused $(($(rejected_from_5) - before))"
+    done
+    discard_cluster
+}
+
+rejected_from_5() {
+    for node in 1 2 3 4; do get "$node" /metrics; done |
+        awk '/^hawser_frames_rejected_by_sender_total.*sender="5"/ { sum += $NF } END { printf "%.0f\n", sum }'
+}
+
+# tool NAME ARGUMENTS...: runs NAME.java with Hawser's classes.
+tool() {
+    "$(jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "$bench/../.cache/builds/current/lib/*" "$bench/$1.java" "${@:2}"
 }
 
 jdk() { "$bench/../dist/src/main/bin/find-java"; }

@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
 import io.netty.handler.codec.TooLongFrameException;
@@ -62,6 +63,7 @@ final class Link implements NodeConnection.Listener {
     private long redialAt = System.nanoTime();
     private long heardAt;
     private int quietMillis;
+    private int unansweredReads;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
     Link(int node, String address, Dialler dialler, Observer observer, Executor loop) {
@@ -117,12 +119,23 @@ final class Link implements NodeConnection.Listener {
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
+            unansweredReads += call.request instanceof Request.Read ? 1 : 0;
             open.send(call.id, call.request);
         }
     }
 
     void forget(Call call) {
-        unanswered.remove(call.id);
+        take(call.id);
+    }
+
+    private @Nullable Call take(long id) {
+        Call call = unanswered.remove(id);
+        unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
+        return call;
+    }
+
+    int unansweredReads() {
+        return unansweredReads;
     }
 
     /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
@@ -162,7 +175,7 @@ final class Link implements NodeConnection.Listener {
 
     @Override
     public void replied(long id, Reply reply) {
-        Call call = unanswered.remove(id);
+        Call call = take(id);
         if (call != null) {
             observer.replied(this, call, reply);
         }
@@ -175,6 +188,7 @@ final class Link implements NodeConnection.Listener {
             trouble = cause == null ? "closed the connection" : "lost its connection: " + describe(cause);
         }
         List<Call> calls = List.copyOf(unanswered.values());
+        unansweredReads = 0;
         unanswered = new LongObjectHashMap<>();
         calls.forEach(call -> observer.lost(this, call));
     }

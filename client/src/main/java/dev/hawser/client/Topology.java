@@ -141,7 +141,7 @@ final class Topology {
         // Members are listed in the order in which they succeed a leader.
         int start = call.lastNode != 0
                 ? candidates.indexOf(call.lastNode) + 1
-                : call.isAppend() || count == 0 ? 0 : ThreadLocalRandom.current().nextInt(count);
+                : call.isAppend() || count == 0 ? 0 : lessBusyOfTwo(candidates);
         boolean anyNodeWillDo = call.shard == Call.NO_SHARD && call.lastNode == 0;
         for (int i = anyNodeWillDo ? 0 : count; i < 2 * count; i++) {
             Link next = links.get(candidates.get((start + i) % count).intValue());
@@ -165,6 +165,23 @@ final class Topology {
             call.setback = link.setback();
         }
         return null;
+    }
+
+    /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */
+    private int lessBusyOfTwo(List<Integer> candidates) {
+        int count = candidates.size();
+        int first = ThreadLocalRandom.current().nextInt(count);
+        int waiting = unansweredReads(candidates.get(first));
+        if (waiting == 0 || count == 1) {
+            return first;
+        }
+        int second = (first + ThreadLocalRandom.current().nextInt(1, count)) % count;
+        return unansweredReads(candidates.get(second)) < waiting ? second : first;
+    }
+
+    private int unansweredReads(int node) {
+        Link link = links.get(node);
+        return link == null ? 0 : link.unansweredReads();
     }
 
     /** Only the seeds can show that the first routes were false, since those may name no honest node. */

@@ -1,6 +1,5 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Control;
@@ -16,6 +15,7 @@ import dev.hawser.protocol.quorum.Voice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Orders entries, feeds the other members, keeps the roster in line with the directory, and knows when to go. */
@@ -38,7 +38,8 @@ final class Leader implements Role {
     private boolean changing;
     private boolean rosterDue = true;
     private boolean reviewLater;
-    private long plannedAtVersion;
+    private long plannedAtVersion = -1;
+    private long orderSeenAt;
     private long plannedWithKey;
     private long quorateAt;
     private int successor;
@@ -105,13 +106,22 @@ final class Leader implements Role {
         return new RosterPlanner(replica, this::feeder, mayStep());
     }
 
-    /**
-     * Followers take a roster change only once they know its order. The directory's own followers learn orders from
-     * commits, so if the only copy of one were lost, a change that rests on it would block its own publication.
-     */
     private boolean mayStep() {
-        return takesProposals() && chain.rosterIsCommitted() && (replica.shard != Shards.DIRECTORY
-                || replica.quorum().isMajority(node -> host.peers().hasDirectory(node, host.membership().version())));
+        return takesProposals() && chain.rosterIsCommitted() && orderIsKnown();
+    }
+
+    /**
+     * A member refuses a roster whose order it lacks, and with it every later entry. So a step waits for a majority to
+     * have stored the order, and briefly for the others. The directory's own members learn orders from its commits, so
+     * without that majority a step could block its own publication for good.
+     */
+    private boolean orderIsKnown() {
+        Peers peers = host.peers();
+        long version = host.membership().changedAt(replica.shard);
+        IntPredicate knows = node -> peers.hasDirectory(node, version);
+        return version == plannedAtVersion && replica.quorum().isMajority(knows)
+                && (host.now() - orderSeenAt > host.timing().retry()
+                        || replica.quorum().isEveryone(node -> knows.test(node) || !peers.healthy(node)));
     }
 
     private void seal(List<Entry> entries) {
@@ -213,7 +223,7 @@ final class Leader implements Role {
 
     @Override
     public boolean tick() {
-        if (!hasQuorum() || othersWouldLeadBetter()) {
+        if (!hasQuorum() || isOutdone(host.peers()::healthy)) {
             resign(0);
             return true;
         }
@@ -221,10 +231,15 @@ final class Leader implements Role {
             feeder.tick();
         }
         becomeReady();
-        if (plannedAtVersion != host.membership().version() || plannedWithKey != host.keyRank()
-                || !chain.rosterIsCommitted() || isMoving()) {
+        long version = host.membership().changedAt(replica.shard);
+        if (version != plannedAtVersion) {
+            plannedAtVersion = version;
+            orderSeenAt = host.now();
+            reviewLater = true;
+        }
+        if (plannedWithKey != host.keyRank() || !chain.rosterIsCommitted() || isMoving()) {
             plannedWithKey = host.keyRank();
-            plannedAtVersion = host.membership().version();
+
             reviewLater = true;
         }
         if (reviewLater && mayStep()) {
@@ -261,17 +276,18 @@ final class Leader implements Role {
         return feeder == null ? replica.voice() : host.peers().reachable(node) ? feeder.voice() : null;
     }
 
-    private boolean othersWouldLeadBetter() {
-        Peers peers = host.peers();
-        return !peers.prompt(host.self())
-                && replica.quorum().isMajority(peers.healthy(host.self()) ? peers::prompt : peers::healthy);
+    private boolean isOutdone(IntPredicate fit) {
+        return !fit.test(host.self()) && replica.quorum().isMajority(fit);
     }
 
-    /** Leadership returns to the preferred member when that one is fit, and leaves a node that is moving out. */
+    /** Leadership returns to the preferred member when that one is fit, and leaves one that is slow or moving out. */
     private void considerHandOver() {
         long sinceLast = host.now() - handOverAt;
+        boolean slow = isOutdone(host.peers()::prompt);
         if (successor != 0) {
-            if (sinceLast > host.timing().retry()) {
+            if (sinceLast > host.timing().retry() && slow) {
+                resign(successor);
+            } else if (sinceLast > host.timing().retry()) {
                 successor = 0;
                 replica.observer.changed();
             }
@@ -279,16 +295,17 @@ final class Leader implements Role {
         }
         Roster roster = chain.roster();
         List<Integer> preferred = roster.joint() ? roster.incoming() : roster.voters();
-        if (preferred.getFirst() == host.self() || !ready || !chain.rosterIsCommitted()) {
+        if ((preferred.getFirst() == host.self() && !slow) || !ready || !chain.rosterIsCommitted()) {
             return;
         }
-        boolean leaving = !preferred.contains(host.self());
+        boolean leaving = slow || !preferred.contains(host.self());
         if (sinceLast < (leaving ? host.timing().failure() : host.timing().patience()) || (isMoving() && !leaving)) {
             return;
         }
+        boolean anyWillDo = !preferred.contains(host.self()) && preferred.stream().noneMatch(host.peers()::prompt);
         for (int node : leaving ? preferred : preferred.subList(0, 1)) {
             Feeder feeder = feeder(node);
-            if (feeder != null && feeder.isFit() && host.peers().prompt(node) && host.mayStartChore()) {
+            if (feeder != null && feeder.isFit() && (anyWillDo || host.peers().prompt(node)) && host.mayStartChore()) {
                 successor = node;
                 handOverAt = host.now();
                 finishHandOver();

@@ -8,7 +8,7 @@ public interface Peers {
     /** Reachable, with a working disk and event loop. */
     boolean healthy(int node);
 
-    /** Healthy, and not so far from its peers that another node would lead better. */
+    /** Healthy, and not so much slower than its peers that another node would lead better. */
     boolean prompt(int node);
 
     /** Whether the node says that it leads the shard. */

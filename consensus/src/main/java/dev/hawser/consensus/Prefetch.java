@@ -23,6 +23,7 @@ public final class Prefetch {
     private int count;
     private byte turn;
     /** Keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
     private long sum;
 
     public Prefetch(int shardCount) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Directory implements Membership {
     private final Genesis genesis;
     private final Ledger ledger;
     private final Proofs proofs;
+    private final AtomicLongArray changedAt;
     private volatile Position position;
     private volatile Reply.@Nullable Routes routes;
 
@@ -52,6 +54,7 @@ public final class Directory implements Membership {
         ledger = new Ledger(genesis);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
         proofs = new Proofs(this);
+        changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
     /** Verifies the delta against the directory before it, and applies the entries that are new. */
@@ -78,7 +81,9 @@ public final class Directory implements Membership {
             }
             position = entry.position();
         }
-        return new Applied(null, true, topology().shardsChangedSince(before));
+        Set<Integer> changed = topology().shardsChangedSince(before);
+        changed.forEach(shard -> changedAt.set(shard + 1, version()));
+        return new Applied(null, true, changed);
     }
 
     private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
@@ -102,6 +107,17 @@ public final class Directory implements Membership {
     public boolean wantsReport(byte[] record) {
         DirectoryRecord decoded = DirectoryRecord.decode(record);
         return decoded != null && ledger.wants(decoded, proofs, version());
+    }
+
+    /** Equal for two reports that say the same thing, however their evidence differs. It checks nothing. */
+    public static List<Integer> subjectOf(byte[] record) {
+        return switch (DirectoryRecord.decode(record)) {
+            case DirectoryRecord.Settled(Checkpoint proof) ->
+                List.of(0, proof.claim().shard(), proof.claim().generation());
+            case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
+            case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
+            case null, default -> List.of();
+        };
     }
 
     /** Decodes a record from {@link Order#sign}, or throws {@link OrderRefusedException} if it would be ignored. */
@@ -262,6 +278,11 @@ public final class Directory implements Membership {
         return generation >= 0 && generation <= orderedGeneration(shard)
                 ? topology().placement(shard).generations().get(generation).voters()
                 : null;
+    }
+
+    @Override
+    public long changedAt(int shard) {
+        return changedAt.get(shard + 1);
     }
 
     @Override

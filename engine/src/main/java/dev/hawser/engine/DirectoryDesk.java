@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Directory;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
@@ -14,8 +15,10 @@ import dev.hawser.protocol.message.Message;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -39,6 +42,8 @@ final class DirectoryDesk {
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
+    /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
+    private final Set<List<Integer>> takenThisSecond = new HashSet<>();
     private boolean publishing;
     private long reportsDueAt;
 
@@ -63,6 +68,7 @@ final class DirectoryDesk {
 
     void eachSecond() {
         reportsThisSecond.clear();
+        takenThisSecond.clear();
     }
 
     /** Reports may be lost on the way: each sender repeats its own until the directory shows it. */
@@ -72,7 +78,9 @@ final class DirectoryDesk {
         }
         HostedShard shard = shards.get(Shards.DIRECTORY);
         if (shard != null && shard.replica.leads()) {
-            if (loop.directory.wantsReport(report.record())) {
+            List<Integer> subject = Directory.subjectOf(report.record());
+            if (!takenThisSecond.contains(subject) && loop.directory.wantsReport(report.record())) {
+                takenThisSecond.add(subject);
                 reports.add(report.record());
             }
             if (reports.size() == MAX_WAITING_REPORTS) {

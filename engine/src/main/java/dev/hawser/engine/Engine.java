@@ -162,7 +162,8 @@ public final class Engine {
         boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
         boolean queueing = flusher.syncWaitNanos() > failure / 6 || frameWaitNanos > failure / 6;
         frameWaitNanos = 0;
-        boolean restless = shards.tick(liveness.look(healthy, queueing, shards.led()));
+        liveness.look(healthy, queueing, flusher.syncWaitNanos(), shards);
+        boolean restless = shards.tick();
         tickAt = loop.now() + failure / (restless ? 60 : 12);
         loop.runDeferred();
         door.tick();

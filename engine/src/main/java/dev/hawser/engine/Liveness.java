@@ -21,14 +21,13 @@ import org.jspecify.annotations.Nullable;
  * The loop works from a view that it renews each tick, so one tick's replicas all see the same.
  */
 public final class Liveness {
-    private record Heard(Pulse pulse, long at) {
-        long roundTrip() {
-            return pulse.echo() == 0 ? 0 : at - pulse.echo();
-        }
-    }
+    private static final long LONGEST_DELAY_NANOS = 60_000_000_000L;
+
+    private record Heard(Pulse pulse, long at, Delays roundTrips, long usualRoundTrip) {}
 
     private final Loop loop;
     private final long boot;
+    private final Lag lag;
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final AtomicBoolean news = new AtomicBoolean();
 
@@ -39,7 +38,7 @@ public final class Liveness {
     private volatile long directoryVersion;
     private long excusedUntil;
     private long congestedUntil;
-    private long promptAt;
+    private long sampledAt;
     private boolean congestion;
 
     Liveness(Loop loop, long boot) {
@@ -48,8 +47,9 @@ public final class Liveness {
         viewedAt = loop.now();
         excusedUntil = viewedAt;
         congestedUntil = viewedAt;
-        promptAt = viewedAt;
-        own = new Pulse(boot, true, false, false, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+        sampledAt = viewedAt;
+        lag = new Lag(loop.settings.failureNanos(), viewedAt);
+        own = new Pulse(boot, true, false, false, 0, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
     }
 
     /** The pulse to send to a peer now. A stuck loop is not vouched for. */
@@ -58,8 +58,8 @@ public final class Liveness {
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(),
-                isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt(),
+        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(),
+                isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
                 directoryVersion, said.directoryHops(), said.led()).encode();
     }
 
@@ -70,7 +70,11 @@ public final class Liveness {
         }
         try {
             Pulse pulse = Pulse.read(new WireReader(bytes), loop.directory.shardCount());
-            Heard before = heard.put(from.node(), new Heard(pulse, loop.platform.nanos()));
+            long now = loop.platform.nanos();
+            Heard before = heard.get(from.node());
+            Delays roundTrips = before == null ? new Delays() : before.roundTrips;
+            long roundTrip = pulse.echo() == 0 ? 0 : Math.clamp(now - pulse.echo(), 0, LONGEST_DELAY_NANOS);
+            heard.put(from.node(), new Heard(pulse, now, roundTrips, roundTrips.add(roundTrip)));
             if (before == null || before.pulse.healthy() != pulse.healthy()) {
                 alert();
             }
@@ -109,8 +113,9 @@ public final class Liveness {
         return last != null && now - last.at < loop.settings.failureNanos();
     }
 
-    /** Renews the view, and what this node says of itself. Returns whether a replica could see any difference. */
-    boolean look(boolean healthy, boolean queueing, BitSet led) {
+    /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
+    void look(boolean healthy, boolean queueing, long syncWait, ShardSet shards) {
+        BitSet led = shards.led();
         long now = loop.now();
         if (now - viewedAt > loop.settings.failureNanos() / 2) {
             // This node was itself paused, so the silence says nothing yet about the others.
@@ -129,34 +134,38 @@ public final class Liveness {
                 hops = pulse.hearsYou() ? Math.min(hops, pulse.directoryHops() + 1) : hops;
             }
         }
-        boolean lagging = isLagging(now);
+        boolean lagging = isLagging(now, syncWait);
         boolean changed = own.healthy() != healthy || own.lagging() != lagging || next.length != view.length;
         for (int node = 0; node < next.length && !changed; node++) {
-            changed = !Pulse.sayTheSame(next[node], view[node]);
-        }
-        view = next;
-        if (queueing || lagging) {
-            congestedUntil = now + loop.settings.failureNanos();
-        }
-        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, true, 0, 0, 0, hops, led);
-        congestion = own.congested() || !peers(Pulse::congested).isEmpty();
-        return changed;
-    }
-
-    /** A slow link is slow from both ends. The node at fault is the one that finds nearly all its links slow. */
-    private boolean isLagging(long now) {
-        int recent = 0;
-        int slow = 0;
-        for (Heard last : heard.values()) {
-            if (isRecent(last, now)) {
-                recent++;
-                slow += last.roundTrip() > loop.settings.failureNanos() ? 1 : 0;
+            Pulse was = view[node];
+            Pulse is = next[node];
+            changed = !Pulse.sayTheSame(was, is);
+            if (was != null && is != null && !was.led().equals(is.led())) {
+                BitSet gainedOrLost = (BitSet) was.led().clone();
+                gainedOrLost.xor(is.led());
+                gainedOrLost.stream().forEach(bit -> shards.stir(bit - 1));
             }
         }
-        if (4 * slow <= 3 * recent) {
-            promptAt = now;
+        if (changed) {
+            shards.stirAll();
         }
-        return now - promptAt > loop.settings.failureNanos();
+        view = next;
+        if (queueing || lag.delay() > loop.settings.failureNanos()) {
+            congestedUntil = now + loop.settings.failureNanos();
+        }
+        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), true, 0, 0, 0, hops, led);
+        congestion = own.congested() || !peers(Pulse::congested).isEmpty();
+
+    }
+
+    private boolean isLagging(long now, long syncWait) {
+        if (now - sampledAt >= loop.settings.failureNanos() / 7) {
+            sampledAt = now;
+            List<Heard> recent = heard.values().stream().filter(last -> isRecent(last, now)).toList();
+            lag.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
+                    recent.stream().mapToLong(last -> last.pulse.delay()).toArray(), now);
+        }
+        return lag.isLagging(now);
     }
 
     /** A node's recent pulse, this node's own included, or null if it is silent. */

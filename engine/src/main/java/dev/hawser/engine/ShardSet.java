@@ -38,7 +38,7 @@ final class ShardSet {
     private Consumer<byte[]> reports = _ -> {};
     private Runnable directoryCommits = () -> {};
     private volatile boolean anySure;
-    private long versionSeen = -1;
+    private long calmTurnAt;
     private int nextTurn;
     private int firstRestless;
 
@@ -49,6 +49,7 @@ final class ShardSet {
         this.repairs = repairs;
         waits = new Waits(loop);
         throttle = new Throttle(loop.settings, loop.now());
+        calmTurnAt = loop.now();
         byId = new AtomicReferenceArray<>(loop.directory.shardCount() + 1);
     }
 
@@ -70,6 +71,7 @@ final class ShardSet {
         for (int id : new TreeSet<>(ids)) {
             HostedShard shard = get(id);
             if (loop.directory.hosts(id, loop.self())) {
+                stir(id);
                 if (shard == null) {
                     addEmpty(id, Promise.BLANK, loop.platform.random().nextLong());
                 }
@@ -128,16 +130,16 @@ final class ShardSet {
 
     /**
      * Runs replicas' timers, and returns whether an election wants the next tick soon. Looking at thousands of calm
-     * replicas would hold up appends for milliseconds, so unless there is news they take turns.
+     * replicas would hold up appends for milliseconds, so they take turns.
      */
-    boolean tick(boolean news) {
+    boolean tick() {
         waits.tick();
-        boolean everyone = news || versionSeen != loop.directory.version();
-        versionSeen = loop.directory.version();
-        int turns = everyone ? hosted.size() : Math.min(hosted.size(), CALM_REPLICAS_PER_TICK);
-        for (int i = 0; i < turns; i++) {
-            nextTurn = (nextTurn + 1) % hosted.size();
-            stir(hosted.get(nextTurn).id);
+        if (loop.now() - calmTurnAt >= 0) {
+            calmTurnAt = loop.now() + loop.settings.failureNanos() / 13;
+            for (int i = Math.min(hosted.size(), CALM_REPLICAS_PER_TICK); i > 0; i--) {
+                nextTurn = (nextTurn + 1) % hosted.size();
+                stir(hosted.get(nextTurn).id);
+            }
         }
         // Those that go first get the places for elections and hand-overs, so the start moves round.
         firstRestless = (firstRestless + CALM_REPLICAS_PER_TICK - 1) % byId.length();
@@ -159,6 +161,10 @@ final class ShardSet {
     /** Has a replica's timers run at the next tick. */
     void stir(int id) {
         restless.set(id + 1);
+    }
+
+    void stirAll() {
+        hosted.forEach(shard -> stir(shard.id));
     }
 
     /** From any thread. */

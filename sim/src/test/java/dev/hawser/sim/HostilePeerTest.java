@@ -1,5 +1,6 @@
 package dev.hawser.sim;
 
+import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.Stage.STREAM;
 import static dev.hawser.sim.Stage.TENANT;
 import static dev.hawser.sim.Stage.assertRefused;
@@ -16,6 +17,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Change;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.Order;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
@@ -377,5 +379,20 @@ class HostilePeerTest {
         Set<Rejection> missed = EnumSet.complementOf(EnumSet.of(Rejection.CONFLICT, Rejection.EQUIVOCATION));
         missed.removeAll(tally.rejected.keySet());
         assertEquals(Set.of(), missed);
+    }
+
+    @Test
+    void copiesOfOneReportLengthenTheDirectoryOnce() {
+        Stage.play(6, 1, s -> {
+            Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
+            Machine liar = leader.equals(s.a) ? s.b : s.a;
+            long version = leader.boot().engine().directory().version();
+            Seal seal = liar.signer().seal(Directory.absenceDigest(s.world.cluster(), s.c.node, version));
+            for (int copy = 0; copy < 1000; copy++) {
+                s.deliver(liar, leader, new Message.Report(0, Directory.absenceReport(s.c.node, version, seal)));
+            }
+            s.run(2 * SECOND);
+            assertEquals(version + 1, leader.boot().engine().directory().version());
+        });
     }
 }

@@ -115,6 +115,34 @@ class LivenessFaultsTest {
     }
 
     @Test
+    void aSlowNodeHandsOverItsShardsWithNoFailedAppendAndGetsThemBack() {
+        Stage.play(1, Shape.plain(5, 5, 10), s -> {
+            s.network.lag(s.a, 40 * MILLI);
+            for (int i = 0; i < 100 && s.anyLeads(s.a); i++) {
+                Reply reply = s.ask(s.a, s.newAppend());
+                assertTrue(reply instanceof Reply.Appended || ((Reply.Failure) reply).code() == ErrorCode.MISROUTED,
+                        reply.toString());
+            }
+            s.within(2 * SECOND, "A leads nothing", () -> IntStream.range(DIRECTORY, 10).noneMatch(s.a.boot()::leads));
+            s.run(SECOND);
+            long before = elections(s);
+            s.never(20 * SECOND, "another election", () -> elections(s) > before);
+            s.network.lag(s.a, 0);
+            s.until("A leads again", () -> s.anyLeads(s.a));
+        });
+    }
+
+    @Test
+    void whenEveryNodeIsSlowNoneHandsOver() {
+        Stage.play(1, Shape.plain(5, 5, 10), s -> {
+            s.run(5 * SECOND);
+            long before = elections(s);
+            s.nodes.forEach(node -> s.network.lag(node, (node.equals(s.a) ? 60 : 30) * MILLI));
+            s.never(20 * SECOND, "an election", () -> elections(s) > before);
+        });
+    }
+
+    @Test
     void row24DelayedAnswersDoNotConfirmADeposedLeader() {
         Stage.play(s -> {
             Stage.Dam answers = s.dam(Message.Ack.class, s.a);

@@ -46,6 +46,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -349,6 +350,23 @@ class MembershipFaultsTest {
             s.never(10 * SECOND, "the term changes", () -> s.replica(s.a).term() != term || !s.anyLeads(s.a));
             assertRefused(s.ask(s.e, s.newRead(null)), ErrorCode.UNAVAILABLE, ErrorCode.MISROUTED);
             assertRefused(s.ask(s.e, s.newAppend()), ErrorCode.UNAVAILABLE, ErrorCode.MISROUTED);
+        });
+    }
+
+    /** Followers would refuse the new roster, and appends would wait behind it. */
+    @Test
+    void aMoveWaitsUntilAMajorityKnowsItsOrder() {
+        Stage.play(6, 1, s -> {
+            Machine f = s.nodes.get(5);
+            List<Machine> late = Stream.of(s.b, s.c, s.d, s.e).filter(node -> !node.boot().leads(DIRECTORY)).toList();
+            Stage.Dam deltas = s
+                    .dam((_, to, message) -> message instanceof Message.Deltas && late.contains(s.world.machine(to)));
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.until("A has the order", () -> s.a.boot().engine().directory().orderedGeneration(0) == 1);
+            s.run(SECOND);
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend()));
+            deltas.remove();
+            s.untilMoved(s.a, s.b, s.c, s.d, f);
         });
     }
 

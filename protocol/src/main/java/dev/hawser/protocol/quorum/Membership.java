@@ -16,6 +16,9 @@ public interface Membership {
     /** The index of the last directory entry applied. */
     long version();
 
+    /** The version that last changed the shard's generations, or the key floor of one of its nodes; or 0. */
+    long changedAt(int shard);
+
     /** A generation's nodes in order of preference for leading, or null if it is not known. Generation 0 is genesis. */
     @Nullable
     List<Integer> voters(int shard, int generation);

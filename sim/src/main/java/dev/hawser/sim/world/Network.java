@@ -83,7 +83,7 @@ public final class Network {
         changed();
     }
 
-    /** Adds up to this much delay to each frame from or to the machine. */
+    /** Adds up to this much delay to each frame from or to the machine, and half of it to each pulse. */
     public void lag(Machine machine, long nanos) {
         world.trace(() -> machine + " lags by " + nanos / MILLI + " ms");
         lag.put(machine, nanos);
@@ -162,8 +162,12 @@ public final class Network {
         }
     }
 
+    private long lag(Boot from, Boot to) {
+        return lag.isEmpty() ? 0 : lag.getOrDefault(from.machine, 0L) + lag.getOrDefault(to.machine, 0L);
+    }
+
     long delay(Boot from, Boot to) {
-        long extra = lag.isEmpty() ? 0 : lag.getOrDefault(from.machine, 0L) + lag.getOrDefault(to.machine, 0L);
+        long extra = lag(from, to);
         return world.vary(world.shape.linkNanos()) + (extra == 0 ? 0 : dice.nextLong(extra));
     }
 
@@ -213,7 +217,7 @@ public final class Network {
             return;
         }
         byte[] pulse = wire.from.engine().liveness().pulse(wire.to.node());
-        wire.to.later(world.shape.linkNanos(), () -> {
+        wire.to.later(world.shape.linkNanos() + lag(wire.from, wire.to) / 2, () -> {
             Wire back = reverse(wire);
             if (back != null) {
                 back.silentPulses = 0;

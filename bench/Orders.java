@@ -1,0 +1,91 @@
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.directory.Access;
+import dev.hawser.directory.Change;
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.AdminClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
+
+/**
+ * Gives an order to the cluster of {@code HAWSER_PROFILE}, over connections that are already open.
+ *
+ * <ul>
+ * <li>{@code revoke SECOND TENANT} and {@code remove SECOND NODE} give it at that second of the Unix clock, and print
+ * the time from sending it, which is before its commit, until the last node is seen to refuse.
+ * <li>{@code demote NODE} makes the node every shard's last choice of leader.
+ * </ul>
+ */
+final class Orders {
+    private static final long POLL_MILLIS = 10;
+
+    public static void main(String[] args) throws Exception {
+        try (Admin admin = Admin.connect(Path.of(System.getenv("HAWSER_PROFILE")))) {
+            switch (args[0]) {
+                case "revoke" -> revoke(admin, Long.parseLong(args[1]), args[2]);
+                case "remove" -> remove(admin, Long.parseLong(args[1]), Integer.parseInt(args[2]));
+                default -> demote(admin, Integer.parseInt(args[1]));
+            }
+        }
+    }
+
+    private static void revoke(Admin admin, long second, String tenant) throws Exception {
+        Admin.NewCredential credential = admin.createCredential(Access.READ_WRITE, List.of(tenant), "");
+        Request request = new Request.Locate(credential.key(), tenant);
+        time(admin, second, 0, new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(credential.id())),
+                node -> admin.client().atNode(node).send(request).join() instanceof Reply.Failure failure
+                        && failure.code() == ErrorCode.UNAUTHENTICATED);
+    }
+
+    /** The gate reads the directory for each frame, so a node refuses the removed one from the order's version on. */
+    private static void remove(Admin admin, long second, int removed) throws Exception {
+        AdminClient calls = new AdminClient(admin.client());
+        long before = admin.directory().version();
+        time(admin, second, removed, new Change.RemoveNode(removed, before),
+                node -> calls.versions(List.of(node)).join().given().getOrDefault(node, before) > before);
+        if (admin.directory().topology().node(removed).since() != before + 1) {
+            throw new IllegalStateException("the next version of the directory was not the removal");
+        }
+    }
+
+    private static void time(Admin admin, long second, int skipped, Change change, IntPredicate refuses) throws Exception {
+        List<Integer> nodes = admin.directory().topology().members().stream().map(NodeEntry::id)
+                .filter(node -> node != skipped).toList();
+        if (nodes.stream().anyMatch(refuses::test)) {
+            throw new IllegalStateException("a node refuses before the order");
+        }
+        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
+        try (var watchers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Long>> refusedAt = new ArrayList<>();
+            nodes.forEach(node -> refusedAt.add(watchers.submit(() -> {
+                while (!refuses.test(node)) {
+                    Thread.sleep(POLL_MILLIS);
+                }
+                return System.nanoTime();
+            })));
+            long sentAt = System.nanoTime();
+            admin.order(List.of(change));
+            long slowest = 0;
+            for (Future<Long> each : refusedAt) {
+                slowest = Math.max(slowest, each.get() - sentAt);
+            }
+            System.out.println("refused by all " + nodes.size() + " after " + slowest / 1_000_000 + " ms");
+        }
+    }
+
+    private static void demote(Admin admin, int demoted) throws InterruptedException {
+        Topology topology = admin.directory().topology();
+        admin.order(topology.hostedShards(demoted).stream().map(shard -> new Change.Place(shard, topology.placement(shard).ordered(),
+                topology.placement(shard).target().stream().sorted(Comparator.comparing(node -> node == demoted)).toList()))
+                .toList());
+    }
+}
