@@ -16,6 +16,7 @@ public final class NodeThreads implements AutoCloseable {
     private static final int IDLE_SECONDS = 10;
 
     private final EventLoopGroup network;
+    private final EventLoopGroup links;
     private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
     private final EventLoopGroup engines;
     private final ExecutorService logWriters;
@@ -31,6 +32,7 @@ public final class NodeThreads implements AutoCloseable {
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
         network = Sockets.loops("hawser-net", networkThreads);
+        links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
         groupedReads = new BatchingExecutor(reads);
@@ -50,9 +52,14 @@ public final class NodeThreads implements AutoCloseable {
         return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes);
     }
 
-    /** For sockets. Nothing that runs here may block. */
+    /** For clients' sockets, and all handshakes. Nothing that runs here may block. */
     public EventLoopGroup network() {
         return network;
+    }
+
+    /** For peers' data lanes, so that no crowd of clients or strangers delays a commit. */
+    EventLoopGroup links() {
+        return links;
     }
 
     EventLoop pulses() {
@@ -84,7 +91,7 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
-        Stream.of(engines, network, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS)).toList()
+        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS)).toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }
 

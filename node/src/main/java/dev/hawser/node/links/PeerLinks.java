@@ -12,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,6 +41,9 @@ public final class PeerLinks implements AutoCloseable {
     private final KeyRing keys;
     private final KeyWatch watch;
     private final EventLoop loop;
+    private final EventLoopGroup dataLoops;
+    /** Each peer keeps its thread, so that reconnections do not crowd the peers onto a few. */
+    private final Map<Integer, EventLoop> dataLoopOf = new HashMap<>();
     private final Dialler dialler;
     private final Pulses pulses;
     private final Acceptor acceptor;
@@ -50,12 +54,13 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Binds the peer port. Connections are turned away until {@link #start}. */
     public PeerLinks(LinkSettings settings, LinkHost host, KeyRing keys, KnownTrust trust, EventLoopGroup network,
-            EventLoop pulseLoop) throws IOException {
+            EventLoopGroup dataLoops, EventLoop pulseLoop) throws IOException {
         this.settings = settings;
         this.host = host;
         this.keys = keys;
         watch = new KeyWatch(trust);
         this.loop = pulseLoop;
+        this.dataLoops = dataLoops;
         dialler = new Dialler(this, settings, host, keys, network, this::control);
         pulses = new Pulses(settings, host, this::sever);
         acceptor = new Acceptor(network, "peers", settings.listen(), () -> keys.current().acceptPeer(), MAX_CONNECTIONS,
@@ -230,11 +235,10 @@ public final class PeerLinks implements AutoCloseable {
                 }
                 link.close();
             } else if (link.isOpen() && running() && !refuse(link, hello)) {
-                if (hello.lane() == Lane.PULSE) {
-                    link.moveTo(loop, () -> install(link, hello));
-                } else {
-                    install(link, hello);
-                }
+                EventLoop target = hello.lane() == Lane.PULSE
+                        ? loop
+                        : dataLoopOf.computeIfAbsent(link.peer.node(), _ -> dataLoops.next());
+                link.moveTo(target, () -> control(() -> install(link, hello)));
             }
         });
     }

@@ -47,7 +47,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
         trust = new KnownTrust(bundle.keys(), config.cluster());
         keys = new KeyRing(bundle.keys(), config.cluster(), id, trust);
         links = new PeerLinks(new LinkSettings(id, ThreadLocalRandom.current().nextLong(), address, seeds, 20,
-                silenceMillis, 256 << 10), this, keys, trust, network, pulses.next());
+                silenceMillis, 256 << 10), this, keys, trust, network, network, pulses.next());
         links.start();
     }
 
