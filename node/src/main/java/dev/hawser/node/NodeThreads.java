@@ -91,7 +91,8 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
-        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS)).toList()
+        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+                .toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }
 

@@ -1,0 +1,47 @@
+package dev.hawser.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RecentPositionsTest {
+    @Test
+    void agreesWithAPlainListThroughBurstsCutsAndShrinking() {
+        Random random = new Random(1);
+        List<Position> log = new ArrayList<>(List.of(new Position(0, 0, Hash.ZERO)));
+        RecentPositions recent = new RecentPositions(0);
+        int committed = 0;
+        for (int step = 0; step < 2000; step++) {
+            int tail = log.size() - 1 - committed;
+            switch (random.nextInt(4)) {
+                case 0 -> committed += random.nextBoolean() ? tail : random.nextInt(tail + 1);
+                case 1 -> {
+                    log.subList(committed + 1 + random.nextInt(tail + 1), log.size()).clear();
+                    recent.cutAfter(log.size() - 1);
+                }
+                case 2 -> recent.shrink(committed);
+                default -> {
+                    for (int left = 1 << random.nextInt(6); left > 0; left--) {
+                        log.add(new Position(step, log.size(), new Hash(random.nextLong(), 1, 2, random.nextLong())));
+                        recent.add(log.getLast(), step % 2 == 0, committed);
+                    }
+                }
+            }
+            assertFalse(recent.covers(log.size()));
+            for (int index = 1; index < log.size(); index++) {
+                assertTrue(index <= committed || recent.covers(index));
+                if (recent.covers(index)) {
+                    assertEquals(log.get(index), recent.get(index));
+                    assertEquals(log.get(index).term() % 2 == 0, recent.endsRun(index));
+                }
+            }
+        }
+    }
+}
