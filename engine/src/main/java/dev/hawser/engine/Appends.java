@@ -184,6 +184,11 @@ final class Appends {
         }
     }
 
+    /** Whether appends wait for an election whose end this node can no longer hear of. */
+    boolean waitInVain() {
+        return !parked.isEmpty() && !shard.replica.reachesMajority();
+    }
+
     private PendingAppend release() {
         PendingAppend append = proposed.removeFirst();
         proposedBytes -= append.draft.weight();

@@ -135,7 +135,7 @@ final class HostedShard implements Observer {
         if (!commitWaits.isEmpty()) {
             commitWaits.removeIf(each -> each.pause.isOver());
         }
-        if (answering != replica.answers() || ledBy != otherLeader()) {
+        if (answering != replica.answers() || ledBy != otherLeader() || appends.waitInVain()) {
             changed();
         }
         return replica.tick();

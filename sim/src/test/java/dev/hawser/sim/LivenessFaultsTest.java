@@ -182,6 +182,21 @@ class LivenessFaultsTest {
     }
 
     @Test
+    void anAppendThatWaitsForAnElectionIsRefusedOnceItsNodeIsCutOff() {
+        Stage.play(s -> {
+            s.dam(Message.Canvass.class, s.b, s.c, s.d, s.e);
+            s.a.kill();
+            s.run(10 * MILLI);
+            Call waiting = s.send(s.e, s.newAppend());
+            s.never(10 * MILLI, "an answer", () -> waiting.reply() != null);
+            s.network.reset(s.e.boot(), 1);
+            s.isolate(s.e);
+            s.within(100 * MILLI, "the client may look elsewhere", () -> waiting.reply() != null);
+            assertRefused(waiting.reply(), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
     void aVouchThatPeersMissedIsShownAgain() {
         Stage.play(s -> {
             s.nodes.forEach(Machine::cutPower);
