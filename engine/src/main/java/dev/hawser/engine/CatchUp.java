@@ -1,20 +1,25 @@
 package dev.hawser.engine;
 
+import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.storage.DamagedException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Reads stored runs for members that are behind: off the loop, in turn, and only as fast as each of them works.
+ * Reads stored runs for members that are behind: off the loop, and only as fast as each of them works.
  * Old runs each cost the receiver a signature, so a link full of them would hold up live entries for seconds. A probe
  * therefore follows each read's batches, and only its echo lets another read start.
+ *
+ * <p>Shards that are behind together go through the log together, oldest entries first. The runs of one flush are then
+ * read while they are in the cache, and arrive while the receiver remembers their shared signature.
  */
 final class CatchUp {
     private static final int BATCH_BYTES = 256 << 10;
@@ -25,19 +30,31 @@ final class CatchUp {
     private static final int LOADS_PER_TASK = 16;
     private static final int TASKS_PER_PEER = 4;
 
-    private record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then) {}
+    /** The runs that all of a lane's shards read in one round. */
+    private static final int ROUND_RUNS = 8192;
+    private static final int MOST_RUNS = BATCH_BYTES / LEAST_RUN_BYTES;
+    /** So often, a read serves the newest entries instead: a shard that is nearly level must not wait for a copy. */
+    private static final int NEWEST_EVERY = 8;
+
+    /** {@code after} is the time of the entry before, if this goes on from another load, and otherwise 0. */
+    private record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then, long after, long number) {}
 
     private static final class Lane {
-        final ArrayDeque<Load> loads = new ArrayDeque<>();
+        final TreeSet<Load> loads = new TreeSet<>(
+                Comparator.comparingLong(Load::after).thenComparingLong(Load::number));
         /** When each unanswered probe was sent, by its id. */
         final Map<Long, Long> probes = new HashMap<>();
         int tasks;
+        long started;
     }
 
     private final Loop loop;
     private final Flusher flusher;
     private final Repairs repairs;
     private final Map<Integer, Lane> lanes = new TreeMap<>();
+    private long loadCount;
+    /** While a batch is being delivered, the time of its last entry. */
+    private long deliveredThrough;
 
     CatchUp(Loop loop, Flusher flusher, Repairs repairs) {
         this.loop = loop;
@@ -46,7 +63,8 @@ final class CatchUp {
     }
 
     void load(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
-        lanes.computeIfAbsent(node, _ -> new Lane()).loads.add(new Load(shard, from, pastTerm, then));
+        lanes.computeIfAbsent(node, _ -> new Lane()).loads
+                .add(new Load(shard, from, pastTerm, then, deliveredThrough, loadCount++));
     }
 
     /** Starts what the links have room for, and returns whether anything still waits for room. */
@@ -78,17 +96,18 @@ final class CatchUp {
     }
 
     private void start(int node, Lane lane) {
+        boolean newest = ++lane.started % NEWEST_EVERY == 0;
+        int mostRuns = Math.clamp(ROUND_RUNS / lane.loads.size(), MOST_RUNS / LOADS_PER_TASK, MOST_RUNS);
         List<Load> loads = new ArrayList<>();
         while (loads.size() < LOADS_PER_TASK && !lane.loads.isEmpty()) {
-            loads.add(lane.loads.removeFirst());
+            loads.add(newest ? lane.loads.removeLast() : lane.loads.removeFirst());
         }
         lane.tasks++;
-        loop.offload(() -> read(loads), batches -> {
+        loop.offload(() -> read(loads, mostRuns), batches -> {
             lane.tasks--;
-            // Those that did not fit go first next time; those that did queue again behind the other shards.
-            loads.subList(batches.size(), loads.size()).reversed().forEach(lane.loads::addFirst);
+            lane.loads.addAll(loads.subList(batches.size(), loads.size()));
             for (int i = 0; i < batches.size(); i++) {
-                loads.get(i).then.accept(batches.get(i));
+                deliver(loads.get(i), batches.get(i));
             }
             long id = (loop.platform.random().nextLong() >>> 3) + 1;
             lane.probes.put(id, loop.now());
@@ -96,12 +115,20 @@ final class CatchUp {
         });
     }
 
-    private List<List<Run>> read(List<Load> loads) {
+    private void deliver(Load load, List<Run> runs) {
+        deliveredThrough = !runs.isEmpty() && runs.getLast().last().body() instanceof Batch last
+                ? last.timeMillis()
+                : load.after;
+        load.then.accept(runs);
+        deliveredThrough = 0;
+    }
+
+    private List<List<Run>> read(List<Load> loads, int mostRuns) {
         List<List<Run>> batches = new ArrayList<>();
         long bytes = 0;
         long runs = 0;
         while (batches.size() < loads.size() && Math.max(bytes, runs * LEAST_RUN_BYTES) < BATCH_BYTES) {
-            batches.add(read(loads.get(batches.size())));
+            batches.add(read(loads.get(batches.size()), mostRuns));
             bytes += batches.getLast().stream().mapToLong(Run::weight).sum();
             runs += batches.getLast().size();
         }
@@ -109,7 +136,7 @@ final class CatchUp {
         return batches;
     }
 
-    private List<Run> read(Load load) {
+    private List<Run> read(Load load, int mostRuns) {
         List<Run> runs = new ArrayList<>();
         try {
             int bytes = 0;
@@ -117,7 +144,7 @@ final class CatchUp {
                 runs.add(run);
                 bytes += run.weight();
                 boolean enough = run.last().term() > load.pastTerm
-                        ? Math.max(bytes, runs.size() * LEAST_RUN_BYTES) >= BATCH_BYTES
+                        ? bytes >= BATCH_BYTES || runs.size() >= mostRuns
                         : bytes >= MAX_BATCH_BYTES;
                 run = enough ? null : loop.store.run(load.shard, run.last().index() + 1);
             }

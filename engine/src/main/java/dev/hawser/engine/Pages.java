@@ -26,6 +26,7 @@ final class Pages {
             "the token does not name a committed entry of this tenant in this cluster");
     /** How many neighbours' entries one page of a feed passes over. */
     private static final int FEED_SCAN_ENTRIES = 50_000;
+    private static final int SHORT_PAGE_EVENTS = 16;
 
     private final Loop loop;
     private final Store store;
@@ -71,6 +72,20 @@ final class Pages {
         return slot;
     }
 
+    /** Whether the page will be long, and so must not hold up short reads. */
+    boolean isScan(int shard, Request.Read read, Tenant tenant) {
+        if (read.limit() <= SHORT_PAGE_EVENTS) {
+            return false;
+        }
+        long head = store.head(shard, Draft.streamKey(tenant.id(), read.stream())).version();
+        long first = firstVersion(read, head);
+        return (read.backward() ? first : head - first + 1) > SHORT_PAGE_EVENTS;
+    }
+
+    private static long firstVersion(Request.Read read, long head) {
+        return read.backward() ? (read.from() == 0 ? head : Math.min(read.from(), head)) : Math.max(1, read.from());
+    }
+
     Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token) {
         Position seen = token == null ? Position.origin(loop.cluster(), shard) : token.position();
         if (token != null && !names(token, tenant)) {
@@ -79,9 +94,7 @@ final class Pages {
         Id128 key = Draft.streamKey(tenant.id(), read.stream());
         Store.Head head = store.head(shard, key);
         int step = read.backward() ? -1 : 1;
-        long version = read.backward()
-                ? (read.from() == 0 ? head.version() : Math.min(read.from(), head.version()))
-                : Math.max(1, read.from());
+        long version = firstVersion(read, head.version());
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {

@@ -6,13 +6,12 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.log.Token;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
     private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
-    /** Longer pages are scans, which must not hold up short reads. */
-    private static final int SHORT_PAGE_EVENTS = 16;
 
     private final ShardSet set;
     private final Loop loop;
@@ -27,8 +26,14 @@ final class Reads {
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
     void read(HostedShard shard, Pending pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
-        Runnable serve = () -> loop.platform.offload(read.limit() > SHORT_PAGE_EVENTS && own == null,
-                () -> Pages.serve(shard, set, pending, () -> pages.read(shard.id, read, tenant, own)));
+        Runnable serve = () -> loop.platform.offload(false, () -> Pages.serve(shard, set, pending, () -> {
+            Supplier<Reply> page = () -> pages.read(shard.id, read, tenant, own);
+            if (!pages.isScan(shard.id, read, tenant)) {
+                return page.get();
+            }
+            loop.platform.offload(true, () -> Pages.serve(shard, set, pending, page::get));
+            return null;
+        }));
         if (own == null) {
             whenFresh(shard, pending, serve);
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {

@@ -6,8 +6,6 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -55,23 +53,22 @@ public final class ExportChecker {
     }
 
     /** Checks the next page, and hands over the tenant's own entries in it. */
-    public void accept(byte[] page, Consumer<Entry> own) {
+    public void accept(ExportPage page, Consumer<Entry> own) {
         ProofException.require(!unfinished.isEmpty(), "there is more after the last checkpoint's entry");
         Claim claim = unfinished.getFirst();
-        WireReader in = new WireReader(page);
-        try {
-            long count = in.i64();
-            WireReader.require(count >= 1 && count <= claim.position().index() - last.index(), "bad entry count");
-            for (long i = 0; i < count; i++) {
-                if (in.bool()) {
-                    own.accept(acceptOwn(claim, Entry.read(cluster, in)));
-                } else {
-                    acceptOther(claim, Header.read(in));
-                }
+        if (page.count() < 1 || page.count() > claim.position().index() - last.index()) {
+            throw damaged("bad entry count");
+        }
+        for (ExportPage.Item item : page.items) {
+            link(claim, item.header(), item.position());
+            if (item.own() == null) {
+                acceptOther(claim, item.header());
+            } else {
+                own.accept(acceptOwn(claim, item.own()));
             }
-            WireReader.require(!in.hasMore(), "bytes after the page's last entry");
-        } catch (MalformedException e) {
-            throw damaged(e.getMessage());
+        }
+        if (page.damage != null) {
+            throw damaged(page.damage.getMessage());
         }
         leaveFinishedShards();
     }
@@ -92,17 +89,15 @@ public final class ExportChecker {
     }
 
     private Entry acceptOwn(Claim claim, Entry entry) {
-        link(claim, entry.header(), entry.position());
         if (!(entry.body() instanceof Batch batch) || !batch.owner().equals(head.tenant().id())
                 || !batch.draft().tenant().equals(head.tenant().tenant())) {
             throw ProofException.at(claim.shard(), entry.index(), "it is not this tenant's");
         }
-        events += batch.draft().events().size();
+        events += batch.draft().eventKeys().size();
         return entry;
     }
 
     private void acceptOther(Claim claim, Header header) {
-        link(claim, header, header.position(cluster));
         if (header.ownerTag().equals(Header.ownerTag(head.tenant().id(), header.index()))) {
             throw ProofException.at(claim.shard(), header.index(), "it is this tenant's, and its events are withheld");
         }

@@ -1,19 +1,51 @@
 package dev.hawser.proof;
 
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Consecutive entries of one shard: the tenant's own in full, and of all others only the header. */
 public final class ExportPage {
     /** A page ends with the entry that takes it past this size. */
     private static final int BYTES = 1 << 20;
 
-    private ExportPage() {}
+    /** An entry, which is there in full only if the page gives it as the tenant's own. */
+    record Item(Header header, Position position, @Nullable Entry own) {}
+
+    private final byte[] bytes;
+    final List<Item> items = new ArrayList<>();
+    private long count;
+    /** What is wrong with the bytes after the items, if anything. */
+    @Nullable
+    MalformedException damage;
+
+    /** Decodes and hashes a page, which is most of the work of checking it. */
+    public ExportPage(Hash cluster, byte[] bytes) {
+        this.bytes = bytes;
+        WireReader in = new WireReader(bytes);
+        try {
+            count = in.i64();
+            while (items.size() < count) {
+                Entry own = in.bool() ? Entry.read(cluster, in) : null;
+                Header header = own == null ? Header.read(in) : own.header();
+                items.add(new Item(header, own == null ? header.position(cluster) : own.position(), own));
+            }
+            WireReader.require(!in.hasMore(), "bytes after the page's last entry");
+        } catch (MalformedException e) {
+            damage = e;
+        }
+    }
 
     /**
      * Reads a page from {@code first} to at most {@code last}. It starts with the number of entries in it.
@@ -38,7 +70,12 @@ public final class ExportPage {
         return ByteBuffer.wrap(out.toBytes()).putLong(0, next - first).array();
     }
 
-    public static long count(byte[] page) {
-        return new WireReader(page).i64();
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** The number of entries that the page says it has. */
+    public long count() {
+        return count;
     }
 }

@@ -17,19 +17,32 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Verifies all that a node has stored, from the trust root up, and changes nothing. */
 public final class FolderAudit {
     /** {@code shards} and {@code events} leave out the directory's. */
     public record Summary(Hash cluster, int node, int shards, long entries, long events) {}
 
+    private static final int BATCH_BYTES = 8 << 20;
+
+    private record Failure(int place, ProofException problem) {}
+
     private final Directory directory;
     private final Proofs proofs;
     private final Map<Integer, ChainAudit> chains = new TreeMap<>();
+    private final List<Run> batch = new ArrayList<>();
+    private long batchBytes;
     private long entries;
     private long events;
 
@@ -54,6 +67,7 @@ public final class FolderAudit {
                     audit.accept(run);
                     progress.accept(audit.entries);
                 });
+                audit.checkBatch();
             } catch (ProofException e) {
                 throw damage.isEmpty() ? e : new ProofException(describe(damage) + "; then " + e.getMessage());
             }
@@ -100,12 +114,42 @@ public final class FolderAudit {
     }
 
     private void accept(Run run) {
-        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard)).accept(run);
+        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard));
         for (Entry entry : run.entries()) {
             entries++;
-            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch batch) {
-                events += batch.draft().events().size();
+            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch appended) {
+                events += appended.draft().eventKeys().size();
             }
         }
+        batch.add(run);
+        batchBytes += run.weight();
+        if (batchBytes >= BATCH_BYTES) {
+            checkBatch();
+        }
+    }
+
+    /** Checks the shards side by side, and reports the failure that comes first in the log. */
+    private void checkBatch() {
+        Collection<List<Integer>> byShard = IntStream.range(0, batch.size()).boxed()
+                .collect(Collectors.groupingBy(place -> batch.get(place).shard())).values();
+        Optional<Failure> first = byShard.parallelStream().map(this::check).flatMap(Optional::stream)
+                .min(Comparator.comparingInt(Failure::place));
+        if (first.isPresent()) {
+            throw first.get().problem;
+        }
+        batch.clear();
+        batchBytes = 0;
+    }
+
+    private Optional<Failure> check(List<Integer> places) {
+        for (int place : places) {
+            Run run = batch.get(place);
+            try {
+                Objects.requireNonNull(chains.get(run.shard())).accept(run);
+            } catch (ProofException problem) {
+                return Optional.of(new Failure(place, problem));
+            }
+        }
+        return Optional.empty();
     }
 }

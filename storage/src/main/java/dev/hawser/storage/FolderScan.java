@@ -101,26 +101,28 @@ public final class FolderScan {
         HeldRuns held = new HeldRuns();
         Map<Integer, Long> ends = new HashMap<>();
         Replay replay = new Replay(catalog, (_, run) -> visitor.run(held.take(run.address()), true));
+        Decoder decoder = new Decoder(cluster(), (record, decoded) -> {
+            if (decoded == null) {
+                replay.record(record);
+                return;
+            }
+            long next = ends.getOrDefault(record.shard(), 0L) + 1;
+            if (decoded.run().first().index() > next) {
+                gaps.putIfAbsent(record.shard(), next);
+            } else {
+                ends.put(record.shard(), decoded.run().last().index());
+            }
+            replay.run(record, decoded);
+            held.put(record.address(), decoded.run());
+        });
         try {
             scan(record -> {
                 Replica last = outline.replica(record.shard());
-                if (last == null || last.incarnation != record.incarnation()) {
-                    return;
-                }
-                if (record.kind() == LogRecord.Kind.RUN) {
-                    RunCodec.Decoded decoded = RunCodec.decode(cluster(), record);
-                    long next = ends.getOrDefault(record.shard(), 0L) + 1;
-                    if (decoded.run().first().index() > next) {
-                        gaps.putIfAbsent(record.shard(), next);
-                    } else {
-                        ends.put(record.shard(), decoded.run().last().index());
-                    }
-                    replay.run(record, decoded);
-                    held.put(record.address(), decoded.run());
-                } else {
-                    replay.record(record);
+                if (last != null && last.incarnation == record.incarnation()) {
+                    decoder.add(record);
                 }
             }, (_, _) -> {});
+            decoder.finish();
             for (Replica replica : catalog.replicas()) {
                 replica.image().tail().forEach(pending -> visitor.run(held.take(pending.run().address()), false));
             }

@@ -156,9 +156,16 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable Slot slot(int shard, long index) {
-        intake.settle(shard);
+        settle(shard, index);
         Location location = lookups.locate(shard, index);
         return location == null ? null : new Slot(location.position(), location.owner());
+    }
+
+    private void settle(int shard, long index) {
+        Replica replica = catalog.replica(shard);
+        if (replica == null || index > replica.committed().index()) {
+            intake.settle(shard);
+        }
     }
 
     @Override
@@ -181,13 +188,13 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
-        intake.settle(shard);
+        settle(shard, index);
         return lookups.entry(shard, index);
     }
 
     @Override
     public @Nullable Run run(int shard, long index) {
-        intake.settle(shard);
+        settle(shard, index);
         return lookups.run(shard, index);
     }
 

@@ -73,7 +73,7 @@ final class ReadAhead implements Feeds.Sender {
         NavigableMap<Long, CompletableFuture<Reply>> held = pagesOf(feed);
         long span = page.through() - start;
         while (page.more() && span > 0 && held.size() <= depth) {
-            long after = held.lastKey() + span - span / 10;
+            long after = held.lastKey() == start ? page.through() : held.lastKey() + span - span / 10;
             // Waiting 1 ms rather than 0 spares the round trip to a majority.
             held.put(after, ask(feed, after, 1));
         }

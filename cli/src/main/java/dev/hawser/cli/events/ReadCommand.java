@@ -18,7 +18,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +27,8 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Read a stream, a tenant's whole feed, or every tenant's. Without a token, the read sees every append acknowledged before it.")
 public final class ReadCommand extends HawserCommand {
     private static final int PAGES_AHEAD = 12;
+    /** Reading ahead holds two pages of each shard. */
+    private static final int WIDEST_AHEAD = 64;
 
     @Parameters(index = "0", arity = "0..1", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
@@ -141,46 +142,37 @@ public final class ReadCommand extends HawserCommand {
         }
     }
 
-    /** One shard gives one page at a time, so a long read of a few shards needs help to keep the nodes busy. */
+    /** One shard gives one page at a time, so a long read needs help to keep the nodes busy. */
     private Feeds feeds(HawserClient client) {
-        int depth = allTenants ? 0 : PAGES_AHEAD / (stream == null ? client.locate(tenant).width() : 1);
-        return depth < 2 || limit < (long) PAGES_AHEAD * Limits.PAGE_EVENTS
+        int width = allTenants ? Integer.MAX_VALUE : stream == null ? client.locate(tenant).width() : 1;
+        return width > WIDEST_AHEAD || limit < (long) PAGES_AHEAD * Limits.PAGE_EVENTS
                 ? Feeds.of(client)
-                : new Feeds(new ReadAhead(client::send, depth), client.key(), client.cluster(),
+                : new Feeds(new ReadAhead(client::send, Math.ceilDiv(PAGES_AHEAD, width)), client.key(),
+                        client.cluster(),
                         ForkJoinPool.commonPool());
     }
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
     private void readStream(HawserClient client, String stream) {
-        ReadOptions options = (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from)
-                .withToken(token);
-        Reply.Page page = client.read(tenant, stream, options.withLimit(pageSize(limit)));
+        StreamPages pages = new StreamPages(options -> client.readAsync(tenant, stream, options),
+                (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from).withToken(token), limit);
+        Reply.Page page = pages.next();
         if (json()) {
             write("{\"events\":[");
         }
-        for (long printed = 0;;) {
-            long left = limit - printed - page.events().size();
-            ReadOptions next = left > 0 ? options.after(page) : null;
-            CompletableFuture<Reply.Page> ahead = next == null
-                    ? null
-                    : client.readAsync(tenant, stream, next.withLimit(pageSize(left)));
+        for (long printed = 0;; page = pages.next()) {
             for (StoredEvent event : page.events()) {
                 printEvent(event, printed++ == 0);
             }
-            if (ahead == null) {
+            if (!pages.hasNext()) {
                 break;
             }
-            page = ahead.join();
         }
         if (json()) {
             write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head()
                     + ",\"token\":\""
                     + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
         }
-    }
-
-    private static int pageSize(long wanted) {
-        return (int) Math.min(wanted, Limits.PAGE_EVENTS);
     }
 
     private void printEvent(StoredEvent event, boolean first) {

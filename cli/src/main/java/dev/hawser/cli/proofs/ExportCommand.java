@@ -5,6 +5,7 @@ import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.ProofException;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
@@ -70,9 +71,9 @@ public final class ExportCommand extends HawserCommand {
         }
         long total = checker.head().checkpoints().stream().mapToLong(each -> each.claim().position().index()).sum();
         while (!checker.unfinished().isEmpty()) {
-            byte[] page = exporter.page(checker.unfinished().getFirst(), checker.nextIndex());
+            ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());
             checker.accept(page, _ -> {});
-            ExportFile.writePage(sink, page);
+            ExportFile.writePage(sink, page.bytes());
             terminal().progress("exported " + checker.entries() + " of " + total + " entries");
         }
         return checker;

@@ -8,6 +8,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.node.proofs.ProofCalls;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.ExportPage;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import java.time.Duration;
@@ -23,12 +24,13 @@ import java.util.function.IntFunction;
 
 /** Fetches the parts of an export. Pages are asked for ahead, from all of a shard's replicas in turn. */
 final class Exporter {
-    private static final int PAGES_AHEAD = 8;
+    private static final int PAGES_AHEAD = 16;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private record Asked(long first, long last, CompletableFuture<byte[]> page) {}
+    private record Asked(Claim claim, long first, long last, CompletableFuture<ExportPage> page) {}
 
     private final HawserClient client;
+    private final Hash cluster;
     private final ProofCalls calls;
     private final Deque<Asked> ahead = new ArrayDeque<>();
     private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
@@ -39,6 +41,7 @@ final class Exporter {
 
     Exporter(HawserClient client, String tenant) {
         this.client = client;
+        cluster = Hash.parse(client.cluster());
         calls = new ProofCalls(client, tenant);
         routes = client.routes();
     }
@@ -53,31 +56,50 @@ final class Exporter {
                 checkpoints);
     }
 
-    /** The page that starts at an index. Ask in order. */
-    byte[] page(Claim claim, long first) throws InterruptedException {
-        int shard = claim.shard();
-        long end = claim.position().index();
-        if (!ahead.isEmpty() && ahead.getFirst().first > first) {
+    /** The page that starts at an index of the first unfinished shard. Ask in order. */
+    ExportPage page(List<Claim> unfinished, long first) throws InterruptedException {
+        Claim claim = unfinished.getFirst();
+        if (ahead.isEmpty()) {
+            ahead.add(ask(claim, first, claim.position().index()));
+        } else if (!ahead.getFirst().claim.equals(claim)) {
+            ahead.addFirst(ask(claim, first, claim.position().index()));
+        } else if (ahead.getFirst().first > first) {
             // The page before this one was full before the end of its range.
             ahead.addFirst(ask(claim, first, ahead.getFirst().first - 1));
         }
-        long next = ahead.isEmpty() ? first : ahead.getLast().last + 1;
-        for (; next <= end && ahead.size() < PAGES_AHEAD; next += entriesPerPage) {
-            ahead.addLast(ask(claim, next, Math.min(end, next + entriesPerPage - 1)));
-        }
+        askAhead(unfinished);
         Asked asked = ahead.removeFirst();
-        byte[] page;
+        ExportPage page;
         try {
             page = asked.page.get();
         } catch (ExecutionException e) {
-            page = atAnyReplica(shard, node -> calls.page(node, claim, first, asked.last));
+            page = atAnyReplica(claim.shard(), node -> fetch(node, claim, first, asked.last));
         }
-        entriesPerPage = Math.clamp(ExportPage.count(page) * (768 << 10) / page.length, 1, 4096);
+        entriesPerPage = Math.clamp(page.count() * (768 << 10) / page.bytes().length, 1, 4096);
         return page;
     }
 
-    private Asked ask(Claim claim, long first, long last) {
-        return new Asked(first, last, atNextReplica(claim.shard(), node -> calls.page(node, claim, first, last)));
+    private void askAhead(List<Claim> unfinished) {
+        Asked newest = ahead.getLast();
+        long next = newest.last + 1;
+        for (Claim claim : unfinished.subList(unfinished.indexOf(newest.claim), unfinished.size())) {
+            for (; next <= claim.position().index(); next = ahead.getLast().last + 1) {
+                if (ahead.size() >= PAGES_AHEAD) {
+                    return;
+                }
+                ahead.addLast(ask(claim, next, claim.position().index()));
+            }
+            next = 1;
+        }
+    }
+
+    private Asked ask(Claim claim, long first, long end) {
+        long last = Math.min(end, first + entriesPerPage - 1);
+        return new Asked(claim, first, last, atNextReplica(claim.shard(), node -> fetch(node, claim, first, last)));
+    }
+
+    private CompletableFuture<ExportPage> fetch(int node, Claim claim, long first, long last) {
+        return calls.page(node, claim, first, last).thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
     }
 
     private <T> T atAnyReplica(int shard, IntFunction<CompletableFuture<T>> call) throws InterruptedException {

@@ -37,6 +37,12 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         return bytes.slice(HEADER_BYTES, length() - HEADER_BYTES);
     }
 
+    /** The same record, with bytes that outlive a scan's buffer. */
+    public LogRecord copy() {
+        return new LogRecord(address, kind, shard, incarnation, number,
+                ByteBuffer.allocate(length()).put(0, bytes, 0, length()));
+    }
+
     public int length() {
         return bytes.limit();
     }
