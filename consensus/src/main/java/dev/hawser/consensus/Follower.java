@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Role {
     /** An uncommitted tail this long is worth a checkpoint, without waiting for the acks ahead of it to match. */
     private static final int LONG_TAIL = 2048;
+    private static final int COPIED_TAIL = 8;
 
     private final Replica replica;
     private final Host host;
@@ -197,7 +198,7 @@ final class Follower implements Role {
         if (commit != commitSeen || (atRest && replica.voice().standing() == Standing.SURE)) {
             commitSeen = commit;
             commitSeenAt = host.now();
-        } else if (host.now() - commitSeenAt > host.resendAfter() && isLed()) {
+        } else if (host.now() - commitSeenAt > commitPatience() && isLed()) {
             commitSeenAt = host.now();
             if (atRest) {
                 // A late ack from this node's last boot may have told the leader that there is nothing to do.
@@ -214,5 +215,12 @@ final class Follower implements Role {
             replica.ackSoon();
         }
         return watch.tick();
+    }
+
+    /** Old entries bring no acks. Thousands of replicas may be copying them, and none answers anybody yet. */
+    private long commitPatience() {
+        boolean copying = chain.lastIndex() - chain.committedIndex() >= COPIED_TAIL
+                && replica.voice().standing() != Standing.SURE;
+        return copying ? host.timing().patience() : host.resendAfter();
     }
 }

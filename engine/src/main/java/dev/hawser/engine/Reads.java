@@ -27,11 +27,11 @@ final class Reads {
     void read(HostedShard shard, Pending pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
         Runnable serve = () -> loop.platform.offload(false, () -> Pages.serve(shard, set, pending, () -> {
-            Supplier<Reply> page = () -> pages.read(shard.id, read, tenant, own);
+            Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own);
             if (!pages.isScan(shard.id, read, tenant)) {
                 return page.get();
             }
-            loop.platform.offload(true, () -> Pages.serve(shard, set, pending, page::get));
+            loop.platform.offload(true, () -> Pages.serve(shard, set, pending, page));
             return null;
         }));
         if (own == null) {

@@ -17,41 +17,33 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Verifies all that a node has stored, from the trust root up, and changes nothing. */
 public final class FolderAudit {
     /** {@code shards} and {@code events} leave out the directory's. */
     public record Summary(Hash cluster, int node, int shards, long entries, long events) {}
 
-    private static final int BATCH_BYTES = 8 << 20;
-
-    private record Failure(int place, ProofException problem) {}
+    private static final int REMEMBERED_SIGNATURES = 1 << 18;
+    private static final int MOST_LANES = 8;
+    private static final int PROGRESS_EVERY = 64;
 
     private final Directory directory;
     private final Proofs proofs;
-    private final Map<Integer, ChainAudit> chains = new TreeMap<>();
-    private final List<Run> batch = new ArrayList<>();
-    private long batchBytes;
-    private long entries;
-    private long events;
+    private final Map<Integer, ChainAudit> chains = new ConcurrentHashMap<>();
+    private final LongAdder entries = new LongAdder();
+    private final LongAdder events = new LongAdder();
 
     private FolderAudit(Genesis genesis) {
         directory = new Directory(genesis);
-        proofs = new Proofs(directory);
+        proofs = new Proofs(directory, REMEMBERED_SIGNATURES);
     }
 
-    /** Throws {@link ProofException} at the first bad entry. {@code progress} gets the number checked so far. */
+    /** Throws {@link ProofException} at the first bad entry. {@code progress} gets the number checked so far, on any thread. */
     public static Summary verify(Path folder, TrustRoot root, LongConsumer progress) throws IOException {
         Genesis genesis = genesis(folder);
         root.requirePins(genesis);
@@ -63,11 +55,12 @@ public final class FolderAudit {
             scan.notes().forEach(audit::applyDelta);
             List<FolderScan.Damage> damage = scan.damage().stream().filter(each -> !each.known()).toList();
             try {
-                scan.forEachRun((run, _) -> {
+                scan.forEachRun(Math.min(Runtime.getRuntime().availableProcessors(), MOST_LANES), (run, _) -> {
                     audit.accept(run);
-                    progress.accept(audit.entries);
+                    if (run.first().index() % PROGRESS_EVERY == 0) {
+                        progress.accept(audit.entries.sum());
+                    }
                 });
-                audit.checkBatch();
             } catch (ProofException e) {
                 throw damage.isEmpty() ? e : new ProofException(describe(damage) + "; then " + e.getMessage());
             }
@@ -79,7 +72,7 @@ public final class FolderAudit {
                         .orElseGet(() -> new ProofException(describe(damage)));
             }
             int shards = (int) audit.chains.keySet().stream().filter(shard -> shard != Shards.DIRECTORY).count();
-            return new Summary(genesis.cluster(), scan.node(), shards, audit.entries, audit.events);
+            return new Summary(genesis.cluster(), scan.node(), shards, audit.entries.sum(), audit.events.sum());
         } catch (MalformedException e) {
             throw new ProofException("a stored record does not decode: " + e.getMessage());
         }
@@ -114,42 +107,12 @@ public final class FolderAudit {
     }
 
     private void accept(Run run) {
-        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard));
+        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard)).accept(run);
         for (Entry entry : run.entries()) {
-            entries++;
-            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch appended) {
-                events += appended.draft().eventKeys().size();
+            entries.increment();
+            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch batch) {
+                events.add(batch.draft().eventKeys().size());
             }
         }
-        batch.add(run);
-        batchBytes += run.weight();
-        if (batchBytes >= BATCH_BYTES) {
-            checkBatch();
-        }
-    }
-
-    /** Checks the shards side by side, and reports the failure that comes first in the log. */
-    private void checkBatch() {
-        Collection<List<Integer>> byShard = IntStream.range(0, batch.size()).boxed()
-                .collect(Collectors.groupingBy(place -> batch.get(place).shard())).values();
-        Optional<Failure> first = byShard.parallelStream().map(this::check).flatMap(Optional::stream)
-                .min(Comparator.comparingInt(Failure::place));
-        if (first.isPresent()) {
-            throw first.get().problem;
-        }
-        batch.clear();
-        batchBytes = 0;
-    }
-
-    private Optional<Failure> check(List<Integer> places) {
-        for (int place : places) {
-            Run run = batch.get(place);
-            try {
-                Objects.requireNonNull(chains.get(run.shard())).accept(run);
-            } catch (ProofException problem) {
-                return Optional.of(new Failure(place, problem));
-            }
-        }
-        return Optional.empty();
     }
 }

@@ -14,20 +14,24 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads a stopped node's folder as a start would, but from the log alone, and without changing anything. */
 public final class FolderScan {
     private static final int READ_AHEAD_BYTES = 4 << 20;
     private static final int MOST_HELD_BYTES = 64 << 20;
+    private static final int BATCH_BYTES = 2 << 20;
 
     /** Receives each shard's runs in order from index 1. Shards are interleaved. */
     public interface Visitor {
@@ -49,7 +53,7 @@ public final class FolderScan {
     private final LogReader reader;
     private final Catalog outline;
     private final List<Damage> damage = new ArrayList<>();
-    private final Map<Integer, Long> gaps = new LinkedHashMap<>();
+    private final NavigableMap<Long, ScanLane.Gap> gaps = new ConcurrentSkipListMap<>();
 
     private FolderScan(Disk disk) throws IOException {
         this.disk = disk;
@@ -78,7 +82,9 @@ public final class FolderScan {
 
     /** After {@link #forEachRun}: each shard's first missing index that later runs follow, in the log's order. */
     public Map<Integer, Long> gaps() {
-        return Collections.unmodifiableMap(gaps);
+        Map<Integer, Long> first = new LinkedHashMap<>();
+        gaps.values().forEach(gap -> first.putIfAbsent(gap.shard(), gap.index()));
+        return first;
     }
 
     /** The shards that have a replica here, in order. */
@@ -97,37 +103,37 @@ public final class FolderScan {
 
     /** Leaves out dropped replicas, replaced runs, and runs that damage has cut off from the start of their shard. */
     public void forEachRun(Visitor visitor) throws IOException {
-        Catalog catalog = emptyCatalog();
-        HeldRuns held = new HeldRuns();
-        Map<Integer, Long> ends = new HashMap<>();
-        Replay replay = new Replay(catalog, (_, run) -> visitor.run(held.take(run.address()), true));
-        Decoder decoder = new Decoder(cluster(), (record, decoded) -> {
-            if (decoded == null) {
-                replay.record(record);
-                return;
-            }
-            long next = ends.getOrDefault(record.shard(), 0L) + 1;
-            if (decoded.run().first().index() > next) {
-                gaps.putIfAbsent(record.shard(), next);
-            } else {
-                ends.put(record.shard(), decoded.run().last().index());
-            }
-            replay.run(record, decoded);
-            held.put(record.address(), decoded.run());
-        });
+        forEachRun(1, visitor);
+    }
+
+    /**
+     * Deals the shards into lanes that run side by side, so the visitor must be safe for different shards at once. If
+     * it throws, this throws what it threw earliest in the log.
+     */
+    public void forEachRun(int laneCount, Visitor visitor) throws IOException {
+        List<ScanLane> lanes = Stream
+                .generate(() -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, visitor))
+                .limit(laneCount).toList();
         try {
             scan(record -> {
                 Replica last = outline.replica(record.shard());
-                if (last != null && last.incarnation == record.incarnation()) {
-                    decoder.add(record);
+                if (last != null && last.incarnation == record.incarnation()
+                        && lanes.get(Math.floorMod(record.shard(), laneCount)).add(record.copy()) > BATCH_BYTES) {
+                    advance(lanes, ScanLane::replayAdded);
                 }
             }, (_, _) -> {});
-            decoder.finish();
-            for (Replica replica : catalog.replicas()) {
-                replica.image().tail().forEach(pending -> visitor.run(held.take(pending.run().address()), false));
-            }
+            advance(lanes, ScanLane::replayAdded);
+            advance(lanes, ScanLane::finish);
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static void advance(List<ScanLane> lanes, Consumer<ScanLane> step) {
+        Optional<ScanLane.Failure> first = lanes.parallelStream().flatMap(lane -> lane.attempt(step).stream())
+                .min(Comparator.comparingLong(ScanLane.Failure::address));
+        if (first.isPresent()) {
+            throw first.get().problem();
         }
     }
 
@@ -177,32 +183,5 @@ public final class FolderScan {
             throw new IOException("the folder " + disk + " changed while it was being read");
         }
         return record;
-    }
-
-    /** The newest runs, so that most need not be read and hashed again when their commit comes. */
-    private final class HeldRuns {
-        private final LinkedHashMap<Long, Run> runs = new LinkedHashMap<>();
-        private long bytes;
-
-        void put(long address, Run run) {
-            runs.put(address, run);
-            bytes += run.weight();
-            while (bytes > MOST_HELD_BYTES) {
-                bytes -= runs.pollFirstEntry().getValue().weight();
-            }
-        }
-
-        Run take(long address) {
-            Run run = runs.remove(address);
-            if (run != null) {
-                bytes -= run.weight();
-                return run;
-            }
-            try {
-                return RunCodec.decode(cluster(), recordAt(address)).run();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
     }
 }
