@@ -161,6 +161,7 @@ class ExportTest {
     void aPageEndsOnceItIsFull() {
         List<Entry> large = IntStream.range(0, 5).mapToObj(i -> world.add(0,
                 world.batch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[400_000])))).toList();
-        assertEquals(3, ExportPage.count(ExportPage.encode(_ -> new Run(large, null), world.acme, 8, 11)));
+        assertEquals(3,
+                new ExportPage(world.cluster, ExportPage.encode(_ -> new Run(large, null), world.acme, 8, 11)).count());
     }
 }
