@@ -48,6 +48,20 @@ scenario_bulk() {
     speed catch-up "$stored" "$millis"
 }
 
+# Moves one long shard to other nodes. Its speed is that of each new member's copy.
+scenario_shard_copy() {
+    new_cluster 6
+    old_tenant long 1 1
+    local shard millis
+    shard=$(hawser tenant list --json | jq 'select(.tenant == "long-0").shards[0]')
+    stored_by_node >"$work/before"
+    evict_data
+    millis=$(timed hawser shards move --count 1 --first "$shard")
+    speed one-shard "$(stored_by_node | paste - "$work/before" | awk '{ printf "%.0f\n", $1 - $2 }' | sort -n | tail -1)" "$millis"
+}
+
+stored_by_node() { for node in 1 2 3 4 5 6; do metric "$node" hawser_bytes_stored_total; done; }
+
 start_until_ready() { start_node "$1" && await get "$1" /readyz; }
 
 # Kills a node that holds RESTART_GB, and times its start up to its first read, and up to having caught up.
