@@ -101,11 +101,11 @@ public final class LogStore implements Store {
     @Override
     public boolean repair(Run run) {
         intake.settle(run.shard());
-        long address = lookups.addressOf(run);
-        if (address != Replica.NOWHERE) {
-            recorder.patch(address, run);
+        Log.Place place = lookups.placeOf(run);
+        if (place != null) {
+            recorder.patch(place, run);
         }
-        return address != Replica.NOWHERE;
+        return place != null;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexDamagedException;
 import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.MalformedException;
@@ -104,23 +105,25 @@ final class Lookups {
         return record == null ? null : new WireReader(record.body()).bytes();
     }
 
-    /** The address of the stored run that has exactly these entries, or {@link Replica#NOWHERE}. */
-    long addressOf(Run run) {
+    /** Where the run that has exactly these entries is stored, if there is one. */
+    Log.@Nullable Place placeOf(Run run) {
         Location first = locate(run.shard(), run.first().index());
         long address = first == null ? Replica.NOWHERE : first.address();
         long next = run.first().index();
+        int bytes = 0;
         for (Entry entry : run.entries()) {
             Location stored = locate(run.shard(), next++);
             if (stored == null || stored.address() != address || !stored.position().equals(entry.position())) {
-                return Replica.NOWHERE;
+                return null;
             }
+            bytes = stored.offset() + stored.length();
         }
         for (long neighbour : new long[]{run.first().index() - 1, next}) {
             Location stored = locate(run.shard(), neighbour);
             if (stored != null && stored.address() == address) {
-                return Replica.NOWHERE;
+                return null;
             }
         }
-        return address;
+        return new Log.Place(address, bytes);
     }
 }

@@ -57,8 +57,9 @@ final class Recorder {
         Invariant.check(replica.canTake(run.first()), "a run follows the commit or an uncommitted run");
         int[] offsets = RunCodec.encode(run, scratch);
         replica.loggedCommit = replica.committed().index();
-        long address = append(LogRecord.Kind.RUN, replica, replica.loggedCommit);
-        catalog.add(replica, RunSummary.of(run, address, offsets), address + scratch.size());
+        Log.Place place = log.appendRun(scratch, scratch.size() - offsets[run.entries().size()], replica.shard,
+                replica.incarnation, replica.loggedCommit);
+        catalog.add(replica, RunSummary.of(run, place, offsets), place.address() + place.bytes());
     }
 
     void save(int shard, Promise promise) {
@@ -105,13 +106,13 @@ final class Recorder {
         catalog.putNote(number, log.append(begin().bytes(note), LogRecord.Kind.NOTE, 0, 0, number));
     }
 
-    /** Puts a good copy in place of the run at an address. It touches no log, so it need not wait its turn. */
-    void patch(long address, Run run) {
+    /** Puts a good copy in place of a stored run. It touches no log, so it need not wait its turn. */
+    void patch(Log.Place place, Run run) {
         WireWriter out = new WireWriter();
         RunCodec.encode(run, out);
         int incarnation = Objects.requireNonNull(catalog.replica(run.shard())).incarnation;
-        LogRecord.finish(out, address, LogRecord.Kind.RUN, run.shard(), incarnation, 0);
-        patches.add(address, out.toBytes());
+        LogRecord.finish(out, place.address(), LogRecord.Kind.RUN, run.shard(), incarnation, 0);
+        patches.add(place, out);
         background.wake();
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.storage;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.log.LogVisitor;
 import dev.hawser.wire.WireReader;
@@ -37,11 +38,12 @@ final class Replay implements LogVisitor {
 
     void run(LogRecord record, RunCodec.Decoded decoded) {
         Replica replica = replica(record);
-        long end = record.address() + record.length();
+        long end = record.address() + record.storedBytes();
         if (replica.canTake(decoded.run().first())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
-            catalog.add(replica, RunSummary.of(decoded.run(), record.address(), decoded.offsets()), end);
+            catalog.add(replica, RunSummary.of(decoded.run(), new Log.Place(record.address(), record.storedBytes()),
+                    decoded.offsets()), end);
         } else {
             catalog.census.claim(end, Census.REPLACED);
         }

@@ -1,8 +1,10 @@
 package dev.hawser.storage;
 
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.log.LogRecord;
@@ -12,9 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A run as the body of a log record: the bytes of {@link Run#write}, with each entry's place in the record noted. */
+/** A run as the body of a log record: its entries, and then its seal with the parts that a flush shares last. */
 final class RunCodec {
-    /** {@code offsets} says where each entry starts, and then where the last one ends. */
+    /** {@code offsets} says where each entry starts, and then where the seal does. */
     record Decoded(Run run, int[] offsets) {}
 
     private RunCodec() {}
@@ -28,7 +30,8 @@ final class RunCodec {
             entries.get(i).write(out);
             offsets[i + 1] = out.size();
         }
-        run.seal().write(out);
+        Seal seal = run.seal();
+        seal.signer().write(out.number(seal.turns()).list(seal.path(), Hash::write).raw(seal.signature()));
         return offsets;
     }
 
@@ -43,7 +46,10 @@ final class RunCodec {
             entries.add(Entry.read(cluster, in));
             offsets[i + 1] = LogRecord.HEADER_BYTES + body.position();
         }
-        return new Decoded(new Run(entries, Seal.read(in)), offsets);
+        int turns = in.smallNumber();
+        List<Hash> path = in.list(Integer.SIZE, Hash::read);
+        byte[] signature = in.raw(SigningKey.SIGNATURE_BYTES);
+        return new Decoded(new Run(entries, new Seal(Enrolment.read(in), signature, turns, path)), offsets);
     }
 
     /** Reads only the start of the first entry, and hashes nothing. */

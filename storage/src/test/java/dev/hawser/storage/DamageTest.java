@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
@@ -201,6 +202,41 @@ class DamageTest {
         node.losePowerAndStart();
         assertIntact();
         assertEquals(List.of(), FolderScan.of(node.disk.mount()).damage());
+    }
+
+    @Test
+    void runsThatShareASealAreEachRepairedWhenItAndTheirHeadersAreDamaged() throws IOException {
+        Seal seal = run(1).seal();
+        for (int i = 0; i < 4; i++) {
+            log.add(new Run(runs.next(0, log.getLast().last().position(), 300).entries(), seal));
+            node.store.append(log.getLast());
+        }
+        node.settle();
+        String segment = node.files("log-").getLast();
+        String stored = new String(node.disk.contents(segment), StandardCharsets.ISO_8859_1);
+        int payloadAt = stored.indexOf(new String(SteppedStore.payload(run(201)), StandardCharsets.ISO_8859_1));
+        String signature = new String(seal.signature(), StandardCharsets.ISO_8859_1);
+        int signatureAt = stored.indexOf(signature, payloadAt);
+        assertEquals(signatureAt, stored.lastIndexOf(signature), "the signature is stored once");
+        for (int i = 0; i < 100; i++) {
+            append(300);
+            node.store.commit(0, log.size());
+            node.settle();
+        }
+        for (int at = signatureAt; at < signatureAt + 250; at++) {
+            node.disk.flipBit(segment, at, 0);
+        }
+
+        node.losePowerAndStart();
+        for (int index = 201; index <= 204; index++) {
+            int damaged = index;
+            assertThrows(DamagedException.class, () -> node.store.run(0, damaged));
+            assertTrue(node.store.repair(run(index)));
+        }
+        node.settle();
+        node.disk.delete(Snapshot.FILE);
+        node.losePowerAndStart();
+        assertIntact();
     }
 
     @Test

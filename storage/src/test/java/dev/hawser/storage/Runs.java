@@ -24,12 +24,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Builds runs that link. The store checks no signature, so they share one seal. */
+/** Builds runs that link. The store checks no signature, so their seals are any from two flushes. */
 final class Runs {
     static final Hash CLUSTER = new Hash(1, 2, 3, 4);
     static final Id128 TENANT = new Id128(77, 78);
-    static final Seal SEAL = seal();
+    private static final List<Seal> SEALS = Stream.concat(flush(1).stream(), flush(2).stream()).toList();
 
     private final SplittableRandom random;
     private long nextEventId;
@@ -38,10 +39,10 @@ final class Runs {
         random = new SplittableRandom(seed);
     }
 
-    private static Seal seal() {
+    private static List<Seal> flush(int number) {
         SigningKey key = SigningKey.fromSeed(new byte[32]);
         Signer signer = new Signer(CLUSTER, Enrolment.issue(CLUSTER, key, 1, 1, key.publicKey()), key);
-        return signer.seal(IntStream.range(0, 32).mapToObj(leaf -> new Hash(leaf, -1, -2, -3)).toList()).get(5);
+        return signer.seal(IntStream.range(0, 32).mapToObj(leaf -> new Hash(leaf, -number, -2, -3)).toList());
     }
 
     static Position origin(int shard) {
@@ -86,7 +87,7 @@ final class Runs {
             entries.add(new Entry(CLUSTER, shard, term, last.index() + 1, last.hash(), body));
             last = entries.getLast().position();
         }
-        return new Run(entries, SEAL);
+        return new Run(entries, SEALS.get(Math.floorMod(last.hash().a(), SEALS.size())));
     }
 
     static byte[] bytes(Run run) {

@@ -67,7 +67,7 @@ final class SteppedStore {
 
     /** Flips a bit in the stored payload of a run's first event. */
     void damage(Run run) {
-        byte[] payload = ((Batch) run.first().body()).draft().events().getFirst().data();
+        byte[] payload = payload(run);
         for (String name : files("log-")) {
             int at = indexOf(disk.contents(name), payload);
             if (at >= 0) {
@@ -76,6 +76,10 @@ final class SteppedStore {
             }
         }
         throw new AssertionError("the run is not on the disk");
+    }
+
+    static byte[] payload(Run run) {
+        return ((Batch) run.first().body()).draft().events().getFirst().data();
     }
 
     static int indexOf(byte[] bytes, byte[] part) {

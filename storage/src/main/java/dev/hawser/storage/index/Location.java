@@ -8,6 +8,7 @@ import dev.hawser.protocol.log.Position;
  *
  * @param address of its run's record
  * @param offset of the entry in that record
+ * @param length up to the next entry, or to the end of the record as it is stored
  */
 public record Location(Position position, long owner, long address, int offset, int length) {
     static final int WORDS = 8;

@@ -5,6 +5,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
@@ -22,8 +23,8 @@ public record RunSummary(long firstIndex, int entries, long[] words) {
     static final int EVENTS_AT = VERSION_AT + 1;
     static final int ENTRY_WORDS = EVENTS_AT + 1;
 
-    /** {@code offsets} says where each entry starts in the record, and then where the last one ends. */
-    public static RunSummary of(Run run, long address, int[] offsets) {
+    /** {@code offsets} says where each entry starts in the record. */
+    public static RunSummary of(Run run, Log.Place record, int[] offsets) {
         List<Entry> entries = run.entries();
         int events = 0;
         for (Entry entry : entries) {
@@ -34,8 +35,8 @@ public record RunSummary(long firstIndex, int entries, long[] words) {
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
             int at = i * ENTRY_WORDS;
-            new Location(entry.position(), entry.body().owner().high(), address, offsets[i],
-                    offsets[i + 1] - offsets[i]).write(words, at);
+            new Location(entry.position(), entry.body().owner().high(), record.address(), offsets[i],
+                    (i + 1 < entries.size() ? offsets[i + 1] : record.bytes()) - offsets[i]).write(words, at);
             if (entry.body() instanceof Batch batch) {
                 words[at + STREAM_AT] = batch.draft().streamKey().high();
                 words[at + STREAM_AT + 1] = batch.draft().streamKey().low();

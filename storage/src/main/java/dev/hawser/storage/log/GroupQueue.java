@@ -11,6 +11,7 @@ final class GroupQueue {
     private final TailBuffer buffer;
     private final int groupBytes;
     private final byte[] zeros;
+    private final SharedEnd sharedEnd = new SharedEnd();
     private final Queue<Group> closed = new ArrayDeque<>();
     /** The start of the group that is taking records. Equal to the tail if there is none. */
     private long openedAt;
@@ -28,15 +29,17 @@ final class GroupQueue {
         synced = start;
     }
 
-    synchronized long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
+    synchronized Log.Place append(WireWriter record, int shareableBytes, LogRecord.Kind kind, int shard,
+            int incarnation, long number) {
         if (tail + record.size() - openedAt > groupBytes) {
             closeGroup();
         }
         long address = tail == openedAt ? tail + Group.HEADER_BYTES : tail;
         LogRecord.finish(record, address, kind, shard, incarnation, number);
-        buffer.put(address, record.array(), record.size(), synced);
-        tail = address + record.size();
-        return address;
+        int bytes = sharedEnd.shorten(record, shareableBytes, address, openedAt);
+        buffer.put(address, record.array(), bytes, synced);
+        tail = address + bytes;
+        return new Log.Place(address, bytes);
     }
 
     /** Returns the address at which the next group will start. */

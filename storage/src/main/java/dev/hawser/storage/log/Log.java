@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shared log of a running node. Appends only copy to memory; a task on the writer executor does the I/O. */
 public final class Log {
+    public record Place(long address, int bytes) {}
+
     private final LogFiles files;
     private final DiskState state;
     private final TailBuffer buffer;
@@ -46,7 +48,12 @@ public final class Log {
 
     /** Adds a record made with {@link LogRecord#begin}, and returns its address. */
     public long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
-        return queue.append(record, kind, shard, incarnation, number);
+        return queue.append(record, 0, kind, shard, incarnation, number).address;
+    }
+
+    /** Adds a run's record, whose seal at the end may be stored as a {@link SharedEnd}. */
+    public Place appendRun(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
+        return queue.append(record, sealBytes, LogRecord.Kind.RUN, shard, incarnation, committed);
     }
 
     /** Ends the open group, and returns an address from which a scan can start. */

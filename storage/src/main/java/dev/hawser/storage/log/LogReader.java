@@ -1,10 +1,15 @@
 package dev.hawser.storage.log;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records by address, from any thread: from a patch, from memory, or from the files. */
 public final class LogReader {
+    private interface Source {
+        byte @Nullable [] read(long address, int skip, int length);
+    }
+
     private final LogFiles files;
     private final @Nullable TailBuffer buffer;
     private final ReadAround readAround;
@@ -22,10 +27,27 @@ public final class LogReader {
 
     /** The whole record, or null if it is damaged or gone. */
     public @Nullable LogRecord record(long address) {
-        ByteBuffer header = part(address, 0, LogRecord.HEADER_BYTES);
-        int length = header == null ? -1 : LogRecord.declaredLength(header);
-        ByteBuffer bytes = length < 0 ? null : part(address, 0, length);
-        return bytes == null ? null : LogRecord.parse(address, bytes);
+        LogRecord record = files.patches().find(address);
+        if (record == null && buffer != null) {
+            record = read(address, buffer::get);
+        }
+        // Packing changes a record's stored form, so all its parts must come from one file.
+        for (Segment tried = null; record == null && !Objects.equals(tried, files.segmentAt(address));) {
+            tried = files.segmentAt(address);
+            readAround.beforeReading(address);
+            record = read(address, files::read);
+        }
+        return record;
+    }
+
+    private static @Nullable LogRecord read(long address, Source source) {
+        byte[] header = source.read(address, 0, LogRecord.HEADER_BYTES);
+        int length = header == null ? -1 : LogRecord.declaredLength(ByteBuffer.wrap(header));
+        byte[] stored = length < 0 ? null : source.read(address, 0, length);
+        return stored == null ? null : SharedEnd.parse(address, ByteBuffer.wrap(stored), (distance, bytes) -> {
+            byte[] end = source.read(address - distance, 0, bytes);
+            return end == null ? null : ByteBuffer.wrap(end);
+        });
     }
 
     /** Part of a record, which the caller must check. */

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation which of the node's replicas of that shard; a dropped replica's number is never used again
  * @param number a committed index, or a note's number
  * @param bytes the whole record, header included
+ * @param storedBytes what it takes of the log, which is less if it has a {@link SharedEnd}
  */
-public record LogRecord(long address, Kind kind, int shard, int incarnation, long number, ByteBuffer bytes) {
+public record LogRecord(long address, Kind kind, int shard, int incarnation, long number, ByteBuffer bytes,
+        int storedBytes) {
     public static final int HEADER_BYTES = 28;
     private static final byte[] BLANK_HEADER = new byte[HEADER_BYTES];
     private static final List<Kind> KINDS = List.of(Kind.values());
@@ -40,7 +42,11 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
     /** The same record, with bytes that outlive a scan's buffer. */
     public LogRecord copy() {
         return new LogRecord(address, kind, shard, incarnation, number,
-                ByteBuffer.allocate(length()).put(0, bytes, 0, length()));
+                ByteBuffer.allocate(length()).put(0, bytes, 0, length()), storedBytes);
+    }
+
+    LogRecord storedIn(int logBytes) {
+        return new LogRecord(address, kind, shard, incarnation, number, bytes, logBytes);
     }
 
     public int length() {
@@ -56,9 +62,17 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
     public static void finish(WireWriter out, long address, Kind kind, int shard, int incarnation, long number) {
         ByteBuffer bytes = ByteBuffer.wrap(out.array());
         int length = out.size();
-        bytes.putInt(4, length).putInt(8, lengthCheck(length) << 8 | kind.ordinal());
+        declare(bytes, length, kind.ordinal());
         bytes.putInt(12, shard).putInt(16, incarnation).putLong(20, number);
         bytes.putInt(0, check(address, bytes, length));
+    }
+
+    static void declare(ByteBuffer header, int length, int kindByte) {
+        header.putInt(4, length).putInt(8, lengthCheck(length) << 8 | kindByte);
+    }
+
+    static int kindByte(ByteBuffer header) {
+        return header.get(11) & 0xff;
     }
 
     /** The length that a header declares, or -1 if that part of it is damaged. */
@@ -76,11 +90,11 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         if (length < 0 || length > bytes.limit() || bytes.getInt(0) != check(address, bytes, length)) {
             return null;
         }
-        return new LogRecord(address, KINDS.get(bytes.get(11)), bytes.getInt(12), bytes.getInt(16), bytes.getLong(20),
-                bytes.slice(0, length));
+        return new LogRecord(address, KINDS.get(kindByte(bytes)), bytes.getInt(12), bytes.getInt(16), bytes.getLong(20),
+                bytes.slice(0, length), length);
     }
 
-    private static int lengthCheck(int length) {
+    static int lengthCheck(int length) {
         return (int) (Checksums.mix(length) >>> 40);
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.storage.log;
 
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.WholeFiles;
+import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -33,9 +34,13 @@ public final class Patches {
         }
     }
 
-    /** Takes effect at once, and lasts from {@link #saveOne} on. */
-    public void add(long address, byte[] record) {
-        byAddress.put(address, record);
+    /** Takes effect at once, and lasts from {@link #saveOne} on. A scan must know how much of the log it stands for. */
+    public void add(Log.Place place, WireWriter record) {
+        byAddress.put(place.address(), record.i64(withCheck(place.bytes())).toBytes());
+    }
+
+    private static long withCheck(int length) {
+        return (long) LogRecord.lengthCheck(length) << 32 | length;
     }
 
     /** Returns whether there was one to save. */
@@ -58,8 +63,13 @@ public final class Patches {
             return null;
         }
         try {
-            return LogRecord.parse(address,
-                    ByteBuffer.wrap(bytes.length > 0 ? bytes : WholeFiles.read(disk, name(address))));
+            ByteBuffer patch = ByteBuffer.wrap(bytes.length > 0 ? bytes : WholeFiles.read(disk, name(address)));
+            LogRecord record = LogRecord.parse(address, patch);
+            if (record == null || patch.limit() != record.length() + Long.BYTES) {
+                return null;
+            }
+            long stored = patch.getLong(record.length());
+            return stored == withCheck((int) stored) ? record.storedIn((int) stored) : null;
         } catch (IOException e) {
             return null;
         }

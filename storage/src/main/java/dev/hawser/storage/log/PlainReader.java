@@ -96,7 +96,7 @@ final class PlainReader implements SegmentReader {
             LogRecord record = record(group, at);
             if (record != null) {
                 visitor.record(record);
-                at += record.length();
+                at += record.storedBytes();
             } else {
                 int length = LogRecord.declaredLength(rest(group, at));
                 int next = length < 0 || length > group.limit() - at ? group.limit() : at + length;
@@ -109,14 +109,15 @@ final class PlainReader implements SegmentReader {
     /** Delivers the records of a group of unknown length, and returns the address after the last. */
     private long salvage(ByteBuffer bytes, LogVisitor visitor) throws IOException {
         int at = Group.HEADER_BYTES;
-        for (LogRecord record; at < bytes.limit() && (record = record(bytes, at)) != null; at += record.length()) {
+        for (LogRecord record; at < bytes.limit() && (record = record(bytes, at)) != null; at += record.storedBytes()) {
             visitor.record(record);
         }
         return position + at;
     }
 
     private @Nullable LogRecord record(ByteBuffer group, int at) {
-        LogRecord record = LogRecord.parse(position + at, rest(group, at));
+        LogRecord record = SharedEnd.parse(position + at, rest(group, at),
+                (distance, bytes) -> distance > at ? null : group.slice(at - distance, bytes));
         return record != null ? record : files.patches().find(position + at);
     }
 
@@ -126,7 +127,7 @@ final class PlainReader implements SegmentReader {
         ByteBuffer group = sectors.slice(0, length);
         int at = Group.HEADER_BYTES;
         for (LogRecord record; at < length && (record = record(group, at)) != null;) {
-            at += record.length();
+            at += record.storedBytes();
         }
         if (at >= length) {
             return false;
