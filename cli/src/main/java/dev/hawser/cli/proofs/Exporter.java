@@ -23,7 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
 
 /** Fetches the parts of an export. Pages are asked for ahead, from all of a shard's replicas in turn. */
-final class Exporter {
+public final class Exporter {
     private static final int PAGES_AHEAD = 16;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -39,14 +39,14 @@ final class Exporter {
     private long entriesPerPage = 64;
     private int turn;
 
-    Exporter(HawserClient client, String tenant) {
+    public Exporter(HawserClient client, String tenant) {
         this.client = client;
         cluster = Hash.parse(client.cluster());
         calls = new ProofCalls(client, tenant);
         routes = client.routes();
     }
 
-    ExportHead head() throws InterruptedException {
+    public ExportHead head() throws InterruptedException {
         List<Checkpoint> checkpoints = new ArrayList<>();
         for (int shard : client.locate(calls.tenant()).shards()) {
             checkpoints.add(atAnyReplica(shard, node -> calls.checkpoint(node, shard)));
@@ -57,7 +57,7 @@ final class Exporter {
     }
 
     /** The page that starts at an index of the first unfinished shard. Ask in order. */
-    ExportPage page(List<Claim> unfinished, long first) throws InterruptedException {
+    public ExportPage page(List<Claim> unfinished, long first) throws InterruptedException {
         Claim claim = unfinished.getFirst();
         if (ahead.isEmpty()) {
             ahead.add(ask(claim, first, claim.position().index()));

@@ -39,7 +39,8 @@ class TortureTest {
             assertEquals(1, verdict.at("/faults/" + fault + "/count").asInt(), fault);
         }
         for (String evidence : List.of("appends_acknowledged", "appends_duplicate", "reads_fresh", "reads_with_token",
-                "feed_events", "trespasses", "replica_stream_copies", "replica_chains")) {
+                "feed_events", "stream_feed_events", "all_tenant_feed_events", "positions_saved", "positions_loaded",
+                "exports", "trespasses", "replica_stream_copies", "replica_chains")) {
             assertTrue(verdict.at("/checked/" + evidence).asLong() > 0, evidence);
         }
 

@@ -1,7 +1,6 @@
 package dev.hawser.cli.torture.check;
 
 import dev.hawser.api.ShardRange;
-import dev.hawser.cli.CliException;
 import dev.hawser.cli.torture.history.Call;
 import dev.hawser.cli.torture.history.History;
 import dev.hawser.cli.torture.history.Line;
@@ -13,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /**
  * Checks a history against the promises, knowing only what clients saw.
@@ -51,8 +49,9 @@ public final class Checker {
                     read.page().events().forEach(event -> gather(event, read.stream(), read.call()));
                 }
             }
-            case Line.Feed feed -> feed.events().forEach(event -> gather(event,
-                    new StreamName(feed.tenant(), Objects.requireNonNull(event.stream()).name()), feed.call()));
+            case Line.Feed feed -> feed.events().forEach(event -> gather(event, feed));
+            case Line.Export export -> export.streams().forEach((stream,
+                    held) -> log(new StreamName(export.tenant(), stream)).timeline.add(held.through(), export.call()));
             case Line.Receipt receipt -> {
                 gather(receipt.event(), receipt.stream(), receipt.call());
                 if (receipt.problem() != null) {
@@ -74,6 +73,15 @@ public final class Checker {
         }
     }
 
+    private void gather(Seen event, Line.Feed feed) {
+        StreamName stream = Objects.requireNonNull(event.stream());
+        if (feed.scope().contains(stream)) {
+            log(stream).add(event, feed.call());
+        } else {
+            violations.add(Rule.LEAK, feed.reader(), "got", event, feed.call());
+        }
+    }
+
     private void judge() {
         FenceRules fences = new FenceRules(history.all(Line.Fence.class), violations);
         for (StreamLog log : logs.values()) {
@@ -85,6 +93,11 @@ public final class Checker {
             logs.values().forEach(this::requireReadBack);
         }
         judgeFeeds();
+        Map<String, PositionRules> positions = new HashMap<>();
+        history.all(Line.Position.class)
+                .forEach(line -> positions.computeIfAbsent(line.name(), _ -> new PositionRules(violations)).next(line));
+        history.all(Line.Export.class).forEach(
+                export -> ExportRules.check(export, logsIn(new Line.Scope(export.tenant(), null)), violations));
         IsolationRules.check(history, violations);
         ReplicaRules.checkIndexes(logs.values(), history.tenants(), violations);
         history.all(Line.Copy.class).forEach(copy -> ReplicaRules.checkCopy(copy, log(copy.stream()), violations));
@@ -101,18 +114,15 @@ public final class Checker {
 
     private void judgeFeeds() {
         Map<String, ShardRange> tenants = history.tenants();
-        Map<String, List<StreamLog>> streams = logs.values().stream()
-                .collect(Collectors.groupingBy(log -> log.name.tenant()));
         Map<String, FeedRules> readers = new HashMap<>();
         for (Line.Feed page : history.all(Line.Feed.class)) {
-            ShardRange shards = tenants.get(page.tenant());
-            if (shards == null) {
-                throw CliException
-                        .failed("the history reads the feed of " + page.tenant() + " but has no Tenant line for it");
-            }
-            readers.computeIfAbsent(page.reader(),
-                    _ -> new FeedRules(shards, streams.getOrDefault(page.tenant(), List.of()), violations)).next(page);
+            readers.computeIfAbsent(page.reader(), _ -> new FeedRules(tenants, logsIn(page.scope()), violations))
+                    .next(page);
         }
+    }
+
+    private List<StreamLog> logsIn(Line.Scope scope) {
+        return logs.values().stream().filter(log -> scope.contains(log.name)).toList();
     }
 
     private StreamLog log(StreamName name) {

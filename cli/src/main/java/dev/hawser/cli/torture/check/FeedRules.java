@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Follows one reader through a tenant's feed. */
+/** Follows one reader through a feed. */
 final class FeedRules {
     private final Map<StreamName, Long> versions = new HashMap<>();
     private final Map<Integer, Long> indexes = new HashMap<>();
-    private final ShardRange shards;
+    private final Map<String, ShardRange> tenants;
     private final List<StreamLog> streams;
     private final Violations violations;
 
-    FeedRules(ShardRange shards, List<StreamLog> streams, Violations violations) {
-        this.shards = shards;
+    FeedRules(Map<String, ShardRange> tenants, List<StreamLog> streams, Violations violations) {
+        this.tenants = tenants;
         this.streams = streams;
         this.violations = violations;
     }
@@ -33,7 +33,8 @@ final class FeedRules {
             if (event.version() != before + 1) {
                 violations.add(Rule.BAD_FEED, page.reader(), "got", event, "after version", before, page.call());
             }
-            if (event.index() != 0) {
+            ShardRange shards = tenants.get(stream.tenant());
+            if (shards != null && event.index() != 0) {
                 Long previous = indexes.put(shards.shardOf(stream.name()), event.index());
                 if (previous != null && previous > event.index()) {
                     violations.add(Rule.BAD_FEED, page.reader(), "got", event, "after index", previous, page.call());

@@ -34,11 +34,7 @@ final class ReplicaRules {
     }
 
     static void checkCopy(Line.Copy copy, StreamLog log, Violations violations) {
-        long digest = 0;
-        for (StreamLog.Slot slot : log.slots.headMap(copy.through(), true).values()) {
-            digest = slot.item.after(digest);
-        }
-        if (digest != copy.digest()) {
+        if (log.digestThrough(copy.through()) != copy.digest()) {
             violations.add(Rule.REPLICA_DIFFERS, copy);
         }
     }

@@ -87,6 +87,14 @@ final class StreamLog {
         return slot;
     }
 
+    long digestThrough(long version) {
+        long digest = 0;
+        for (Slot slot : slots.headMap(version, true).values()) {
+            digest = slot.item.after(digest);
+        }
+        return digest;
+    }
+
     /** Every attempt that carried this id, with any content. */
     List<Line.Append> attemptsWith(String id) {
         return byId.getOrDefault(id, List.of());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -45,6 +46,7 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
 
     private static Map<String, Long> count(History history) {
         List<Line.Fence> fences = history.all(Line.Fence.class);
+        Set<String> tenants = history.tenants().keySet();
         Map<String, Long> counts = new TreeMap<>();
         Consumer<String> count = name -> counts.merge(name, 1L, Long::sum);
         for (Line line : history.lines()) {
@@ -58,7 +60,14 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
                 case Line.Read read -> count.accept(read.page() == null
                         ? "reads_refused"
                         : read.query().token() == null ? "reads_fresh" : "reads_with_token");
-                case Line.Feed feed -> counts.merge("feed_events", (long) feed.events().size(), Long::sum);
+                case Line.Feed feed -> counts.merge(feed.scope().stream() != null
+                        ? "stream_feed_events"
+                        : tenants.contains(feed.scope().tenants()) ? "feed_events" : "all_tenant_feed_events",
+                        (long) feed.events().size(), Long::sum);
+                case Line.Position position -> count.accept(!position.call().ok()
+                        ? "positions_refused"
+                        : position.saves() ? "positions_saved" : "positions_loaded");
+                case Line.Export _ -> count.accept("exports");
                 case Line.Probe _ -> count.accept("trespasses");
                 case Line.Receipt _ -> count.accept("receipts");
                 case Line.Copy _ -> count.accept("replica_stream_copies");

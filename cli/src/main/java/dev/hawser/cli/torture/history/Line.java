@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.ShardRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,30 @@ public sealed interface Line {
 
     record Read(Call call, StreamName stream, Query query, @Nullable Page page) implements Line {}
 
+    /** The streams of the tenants whose names start so, or only those of this name. */
+    record Scope(String tenants, @Nullable String stream) {
+        public boolean contains(StreamName name) {
+            return name.tenant().startsWith(tenants) && (stream == null || stream.equals(name.name()));
+        }
+    }
+
     /**
      * The next page for one reader, who began at the feed's start.
      *
      * @param complete whether the reply said that nothing more was committed
      */
-    record Feed(Call call, String reader, String tenant, List<Seen> events, boolean complete) implements Line {}
+    record Feed(Call call, String reader, Scope scope, List<Seen> events, boolean complete) implements Line {}
+
+    /** A load or a save of a named position: the state that it gave, or that a failed save would have made. */
+    record Position(Call call, String name, boolean saves, long version, @Nullable String cursor) implements Line {}
+
+    /** A stream in an export: its last version, and the digest of all its events. */
+    record Exported(long through, long digest) {
+        public static final Exported NOTHING = new Exported(0, 0);
+    }
+
+    /** An export, and why it did not verify offline, if it did not. */
+    record Export(Call call, String tenant, Map<String, Exported> streams, @Nullable String problem) implements Line {}
 
     /** A receipt, and why it did not verify offline, if it did not. */
     record Receipt(Call call, StreamName stream, Seen event, @Nullable String problem) implements Line {}

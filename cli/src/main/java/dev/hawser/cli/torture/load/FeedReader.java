@@ -12,30 +12,56 @@ import dev.hawser.client.feed.Follower;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one tenant's feed from its start, by pages or by following it. */
+/** Reads one feed from its start, by pages or by following it. */
 final class FeedReader {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
+    /**
+     * A feed, and the accounts in it.
+     *
+     * @param checked leaves out the tenants of other loads, whose appends this history does not hold
+     * @param rest between pages, once there are no more
+     */
+    record Source(FeedScope scope, Line.Scope checked, String key, List<Account> accounts, Duration rest) {
+        static Source ofStream(Account account) {
+            StreamName stream = account.stream;
+            return new Source(FeedScope.ofStream(stream.tenant(), stream.name()),
+                    new Line.Scope(stream.tenant(), stream.name()), account.key, List.of(account), PAUSE);
+        }
+
+        static Source ofTenant(List<Account> accounts) {
+            String tenant = accounts.getFirst().stream.tenant();
+            return new Source(FeedScope.ofTenant(tenant), new Line.Scope(tenant, null), accounts.getFirst().key,
+                    accounts,
+                    PAUSE);
+        }
+
+        /** Each page asks every shard, so there are fewer of them on a large cluster. */
+        static Source ofAllTenants(Tenants tenants, String key) {
+            return new Source(FeedScope.ofAllTenants(), new Line.Scope(tenants.prefix, null), key, tenants.all(),
+                    PAUSE.plusMillis(2L * tenants.count()));
+        }
+    }
+
     private final Map<StreamName, Long> reached = new ConcurrentHashMap<>();
     private final Caller caller;
-    private final List<Account> accounts;
-    private final String tenant;
+    private final Source source;
     private final String name;
     private final Feeds feeds;
     private final boolean follows;
-    private @Nullable String cursor;
+    private volatile @Nullable String cursor;
     private volatile boolean stopped;
 
-    FeedReader(Caller caller, List<Account> accounts, boolean follows) {
+    FeedReader(Caller caller, Source source, boolean follows) {
         this.caller = caller;
-        this.accounts = accounts;
+        this.source = source;
         this.follows = follows;
-        tenant = accounts.getFirst().stream.tenant();
-        name = (follows ? "follower " : "pager ") + caller.recorder.source() + " of " + tenant;
-        feeds = Feeds.of(caller.client.withKey(accounts.getFirst().key));
+        name = (follows ? "follower " : "pager ") + caller.recorder.source() + " of " + source.checked();
+        feeds = Feeds.of(caller.client.withKey(source.key()));
     }
 
     void run() throws InterruptedException {
@@ -44,19 +70,19 @@ final class FeedReader {
             try {
                 if (follows) {
                     follow();
-                } else if (record(start, feeds.page(FeedScope.ofTenant(tenant), cursor, 97)).more()) {
+                } else if (record(start, feeds.page(source.scope(), cursor, 97)).more()) {
                     continue;
                 }
             } catch (HawserException refused) {
                 caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, refused.failure()), name,
-                        tenant, List.of(), false));
+                        source.checked(), List.of(), false));
             }
-            Thread.sleep(PAUSE);
+            Thread.sleep(source.rest());
         }
     }
 
     private void follow() {
-        try (Follower follower = feeds.follow(FeedScope.ofTenant(tenant), cursor)) {
+        try (Follower follower = feeds.follow(source.scope(), cursor)) {
             while (!stopped) {
                 long start = caller.recorder.now();
                 record(start, follower.next(PAUSE));
@@ -65,17 +91,27 @@ final class FeedReader {
     }
 
     private FeedBatch record(long start, FeedBatch batch) {
-        caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, null), name, tenant,
-                batch.events().stream().map(event -> Seen.of(event, null)).toList(), !follows && !batch.more()));
-        batch.events().forEach(event -> reached.put(new StreamName(event.tenant(), event.stream()), event.version()));
+        List<Seen> events = batch.events().stream()
+                .filter(event -> source.scope().tenant() != null
+                        || event.tenant().startsWith(source.checked().tenants()))
+                .map(event -> Seen.of(event, null)).toList();
+        caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, null), name, source.checked(), events,
+                !follows && !batch.more()));
+        events.forEach(event -> reached.put(Objects.requireNonNull(event.stream()), event.version()));
         cursor = batch.cursor();
         return batch;
+    }
+
+    @Nullable
+    String cursor() {
+        return cursor;
     }
 
     /** Waits until it has delivered all that the writers know of. */
     void drain(Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
-        while (accounts.stream().anyMatch(account -> reached.getOrDefault(account.stream, 0L) < account.version())) {
+        while (source.accounts().stream()
+                .anyMatch(account -> reached.getOrDefault(account.stream, 0L) < account.version())) {
             if (System.nanoTime() > deadline) {
                 caller.recorder.stuck("the " + name + " never got to the end of its feed");
                 return;

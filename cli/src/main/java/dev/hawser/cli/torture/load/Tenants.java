@@ -17,14 +17,17 @@ final class Tenants {
     private static final int STREAMS_PER_SHARD = 3;
     private static final List<Integer> WIDTHS = List.of(8, 4, 2);
 
+    /** What every tenant's name starts with. */
+    final String prefix;
     private final List<List<Account>> accounts = new ArrayList<>();
 
     /** Creates the tenants, or with {@code shared} joins those of that name if another load process has made them. */
     Tenants(Admin admin, String name, boolean shared, Recorder recorder) throws InterruptedException {
+        prefix = name + "-";
         int shards = admin.directory().topology().shardCount();
         // The closing dot keeps one name from being part of another, so that a leaked name is unmistakable.
         List<Admin.TenantSpec> specs = IntStream.range(0, Math.max(FEWEST, shards)).mapToObj(i -> new Admin.TenantSpec(
-                name + "-" + i + ".t", i < WIDTHS.size() ? Math.min(WIDTHS.get(i), shards) : 1, 0)).toList();
+                prefix + i + ".t", i < WIDTHS.size() ? Math.min(WIDTHS.get(i), shards) : 1, 0)).toList();
         for (Admin.NewTenant tenant : shared ? join(admin, specs) : admin.createTenants(specs)) {
             recorder.add(new Line.Tenant(tenant.tenant(), tenant.shards()));
             accounts.add(IntStream.range(0, STREAMS_PER_SHARD * tenant.shards().width()).mapToObj(i -> "請求/" + i)
@@ -49,6 +52,10 @@ final class Tenants {
 
     List<Account> of(int tenant) {
         return accounts.get(tenant);
+    }
+
+    int count() {
+        return accounts.size();
     }
 
     List<Account> all() {

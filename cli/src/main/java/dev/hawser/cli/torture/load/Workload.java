@@ -2,6 +2,8 @@ package dev.hawser.cli.torture.load;
 
 import dev.hawser.api.Event;
 import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.torture.load.FeedReader.Source;
+import dev.hawser.directory.Access;
 import dev.hawser.directory.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ public final class Workload implements AutoCloseable {
     private final Jobs jobs;
     private final Trespasser trespasser;
     private final List<FeedReader> readers;
+    private final List<PositionKeeper> keepers;
+    private final Auditor auditor;
     private final Semaphore room = new Semaphore(MOST_JOBS);
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
@@ -40,13 +44,25 @@ public final class Workload implements AutoCloseable {
         jobs = new Jobs(caller);
         trespasser = new Trespasser(caller, tenants, admin);
         trespasser.revokeOne(admin);
-        readers = List.of(new FeedReader(caller, tenants.of(0), true), new FeedReader(caller, tenants.of(1), false),
-                new FeedReader(caller, tenants.of(2), false), new FeedReader(caller, tenants.of(3), true));
+        Source all = Source.ofAllTenants(tenants, admin.createCredential(Access.READ, List.of(), "torture").key());
+        readers = List.of(new FeedReader(caller, Source.ofTenant(tenants.of(0)), true),
+                new FeedReader(caller, Source.ofTenant(tenants.of(1)), false),
+                new FeedReader(caller, Source.ofTenant(tenants.of(2)), false),
+                new FeedReader(caller, Source.ofTenant(tenants.of(3)), true),
+                new FeedReader(caller, Source.ofStream(tenants.of(0).getFirst()), false),
+                new FeedReader(caller, Source.ofStream(tenants.of(1).getFirst()), true),
+                new FeedReader(caller, all, false), new FeedReader(caller, all, true));
+        keepers = List.of(new PositionKeeper(caller, tenants.of(0).getFirst(), readers.getFirst()),
+                new PositionKeeper(caller, tenants.of(3).getFirst(), readers.getLast()));
+        auditor = new Auditor(caller, tenants);
     }
 
     /** {@code rate} is in new appends a second; repeats, reads and trespasses come on top. */
     public void start(int rate, SplittableRandom random) {
         readers.forEach(reader -> threads.add(spawn(reader::run)));
+        keepers.forEach(keeper -> threads.add(spawn(keeper::run)));
+        // Seeded apart, so that the jobs of a seed do not depend on it.
+        threads.add(spawn(() -> auditor.run(new SplittableRandom(caller.recorder.source()))));
         // One permit stays with the pacer, so that stopping waits for it too.
         room.acquireUninterruptibly();
         Thread.ofPlatform().daemon().name("torture-pacer").start(() -> {
@@ -96,6 +112,8 @@ public final class Workload implements AutoCloseable {
         for (Thread thread : threads) {
             thread.join();
         }
+        keepers.forEach(PositionKeeper::audit);
+        auditor.audit();
     }
 
     private void spawn(Task task, Semaphore held) {
@@ -122,5 +140,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         stopped = true;
         readers.forEach(FeedReader::stop);
+        keepers.forEach(PositionKeeper::stop);
+        auditor.stop();
     }
 }

@@ -37,6 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckerTest {
     private static final StreamName S = new StreamName("acme", "s");
     private static final StreamName T = new StreamName("acme", "t");
+    private static final StreamName R = new StreamName("rival", "s");
+    private static final Line.Scope ALL = new Line.Scope("", null);
+    private static final Line.Scope ONLY_S = new Line.Scope("acme", "s");
     private static final long ANY = Request.Append.ANY_VERSION;
     private static final Line START = new Line.Start(1, 0, "cluster", 0);
     private static final Line END = new Line.End(1, 1000);
@@ -63,6 +66,14 @@ class CheckerTest {
             good("true conflicts", acked(10, "a", 1), conflict(20, "b", 0, 1), failed(30, "A", "id_conflict")),
             good("a backward page", acked(10, "abc", 3), new Line.Read(ok(20), S, new Line.Query(0, 2, true, null),
                     new Line.Page(List.of(seen(null, 3, 'c'), seen(null, 2, 'b')), 3, 1, "at-3"))),
+            good("a stream's feed ends without its neighbour", acked(10, "a", 1), on(T, acked(10, "b", 1)),
+                    feedOf(ONLY_S, 20, true, seen(S, 1, 'a'))),
+            good("two tenants' shards have no common order", acked(10, "a", 1), on(R, acked(10, "b", 1)),
+                    feedOf(ALL, 20, true, new Seen(S, 1, 8, item('a')), new Seen(R, 1, 7, item('b')))),
+            good("an export misses a write that overlaps it", acked(10, "a", 1), acked(20, "b", 2), export(22, S, "a")),
+            good("an unknown save lands late", loaded(1, 0, null), saved(10, "outcome_unknown", 1, "x"),
+                    loaded(20, 0, null),
+                    saved(30, "version_conflict", 1, "y"), loaded(40, 1, "x"), saved(50, "ok", 2, "z")),
             good("a write under way when the cut came", fence(Line.Fence.Kind.MINORITY, 12), acked(10, "a", 1)),
             good("a node that never heard of a revocation", new Line.Revoked(1, 5, "key", Set.of(1)),
                     probe(Trespass.REVOKED_KEY, "acme", "ok", "")),
@@ -95,6 +106,24 @@ class CheckerTest {
                     feed(30, false, seen(S, 1, 'a'))),
             bad("a feed leaves its shard's order", Rule.BAD_FEED, acked(10, "a", 1), on(T, acked(10, "b", 1)),
                     feed(20, false, new Seen(S, 1, 8, item('a')), new Seen(T, 1, 7, item('b')))),
+            bad("a stream's feed skips", Rule.BAD_FEED, acked(10, "ab", 2), feedOf(ONLY_S, 20, false, seen(S, 2, 'b'))),
+            bad("a stream's feed carries another", Rule.LEAK, on(T, acked(10, "a", 1)),
+                    feedOf(ONLY_S, 20, false, seen(T, 1, 'a'))),
+            bad("the feed of all repeats", Rule.BAD_FEED, on(R, acked(10, "a", 1)),
+                    feedOf(ALL, 20, false, seen(R, 1, 'a'), seen(R, 1, 'a'))),
+            bad("the feed of all leaves out a tenant", Rule.STALE, acked(10, "a", 1), on(R, acked(10, "b", 1)),
+                    feedOf(ALL, 20, true, seen(S, 1, 'a'))),
+            bad("an export fails", Rule.BAD_EXPORT, new Line.Export(ok(20), "acme", Map.of(), "bad seal")),
+            bad("an export has other content", Rule.BAD_EXPORT, acked(10, "ab", 2), export(20, S, "aB")),
+            bad("an export has a stream that nobody wrote", Rule.BAD_EXPORT, export(20, T, "a")),
+            bad("an export ends early", Rule.STALE, acked(10, "a", 1), acked(20, "b", 2), export(30, S, "a")),
+            bad("an export leaves out a stream", Rule.STALE, acked(10, "a", 1), on(T, acked(10, "b", 1)),
+                    export(20, S, "a")),
+            bad("a position is lost", Rule.BAD_POSITION, saved(10, "ok", 1, "x"), loaded(20, 0, null)),
+            bad("a position changes", Rule.BAD_POSITION, saved(10, "ok", 1, "x"), loaded(20, 1, "y")),
+            bad("a refused save is there", Rule.BAD_POSITION, saved(10, "unavailable", 1, "x"), loaded(20, 1, "x")),
+            bad("a save ignores its version", Rule.BAD_POSITION, saved(10, "ok", 2, "x")),
+            bad("a save conflicts with nothing", Rule.FALSE_CONFLICT, saved(10, "version_conflict", 1, "x")),
             bad("a receipt fails", Rule.BAD_RECEIPT, acked(10, "a", 1),
                     new Line.Receipt(ok(20), S, seen(null, 1, 'a'), "bad seal")),
             bad("an event from nowhere", Rule.INVENTED, fresh(10, "a")),
@@ -256,7 +285,28 @@ class CheckerTest {
     }
 
     private static Line feed(long at, boolean complete, Seen... events) {
-        return new Line.Feed(ok(at), "reader", "acme", List.of(events), complete);
+        return feedOf(new Line.Scope("acme", null), at, complete, events);
+    }
+
+    private static Line feedOf(Line.Scope scope, long at, boolean complete, Seen... events) {
+        return new Line.Feed(ok(at), "reader", scope, List.of(events), complete);
+    }
+
+    private static Line export(long at, StreamName stream, String letters) {
+        long digest = 0;
+        for (Item item : items(letters)) {
+            digest = item.after(digest);
+        }
+        return new Line.Export(ok(at), "acme", Map.of(stream.name(), new Line.Exported(letters.length(), digest)),
+                null);
+    }
+
+    private static Line saved(long at, String code, long version, String cursor) {
+        return new Line.Position(call(at, code), "p", true, version, cursor);
+    }
+
+    private static Line loaded(long at, long version, String cursor) {
+        return new Line.Position(ok(at), "p", false, version, cursor);
     }
 
     private static Line fence(Line.Fence.Kind kind, long from) {
