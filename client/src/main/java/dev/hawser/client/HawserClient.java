@@ -126,6 +126,17 @@ public final class HawserClient implements AutoCloseable {
     }
 
     /**
+     * The pages of a stream as it stood when the first was read, fetched several at a time. For one thread.
+     *
+     * @param options where to start, and the most events in a page
+     * @param most the most events in all
+     */
+    public Iterable<Reply.Page> scan(String tenant, String stream, ReadOptions options, long most) {
+        return () -> new Scan(range -> readAsync(tenant, stream, range),
+                page -> await(() -> page, ErrorCode.UNAVAILABLE), options, most);
+    }
+
+    /**
      * Reads one shard's events after an index, in log order.
      *
      * @param tenant null for every tenant, which takes a credential for all of them

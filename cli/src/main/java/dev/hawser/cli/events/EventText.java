@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.Terminal;
-import dev.hawser.node.http.EventJson;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,18 +21,6 @@ public final class EventText {
         return Stream.concat(withOrigin ? Stream.of(stored.tenant(), stored.stream()) : Stream.of(),
                 Stream.of(Long.toString(stored.version()), event.id(), event.type(), data)).map(Terminal::printable)
                 .collect(Collectors.joining("\t"));
-    }
-
-    /** The fields that HTTP gives, as a JSON object in UTF-8. */
-    public static byte[] json(StoredEvent stored, boolean withOrigin) {
-        byte[] json = EventJson.of(stored, withOrigin);
-        for (int i = 0; i < json.length; i++) {
-            // In JSON a control character can only be spacing.
-            if ((json[i] & 0xFF) < ' ') {
-                json[i] = ' ';
-            }
-        }
-        return json;
     }
 
     static String quote(String text) {

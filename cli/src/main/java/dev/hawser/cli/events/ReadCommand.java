@@ -14,7 +14,6 @@ import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -122,7 +121,7 @@ public final class ReadCommand extends HawserCommand {
             }
         }
         FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
-                raw ? FeedPrinter.Format.RAW : json() ? FeedPrinter.Format.JSON : FeedPrinter.Format.PLAIN, limit,
+                format(), limit,
                 name == null ? _ -> {} : reached -> save(positions, name, reached));
         if (follow) {
             printer.follow(start, from);
@@ -154,6 +153,7 @@ public final class ReadCommand extends HawserCommand {
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
     private void readStream(HawserClient client, String stream) {
+<<<<<<< HEAD
         StreamPages pages = new StreamPages(options -> client.readAsync(tenant, stream, options),
                 (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from).withToken(token), limit);
         Reply.Page page = pages.next();
@@ -172,9 +172,22 @@ public final class ReadCommand extends HawserCommand {
             write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head()
                     + ",\"token\":\""
                     + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
+=======
+        ReadOptions options = new ReadOptions(from, Limits.PAGE_EVENTS, backward, token);
+        EventPrinter printer = new EventPrinter(terminal(), format(), false, false);
+        Reply.Page last = null;
+        for (Reply.Page page : client.scan(tenant, stream, options, limit)) {
+            printer.print(page.events());
+            last = page;
+>>>>>>> 3138ddb (Fetch a scan's pages several at a time, encode events faster, and give Kafka the standard load)
         }
+        long next = Objects.requireNonNull(last).next();
+        printer.end(
+                "\"next\":" + (next == 0 ? null : next) + ",\"head\":" + last.head() + ",\"token\":\"" + last.token()
+                        + "\",\"served_by\":" + last.servedBy());
     }
 
+<<<<<<< HEAD
     private void printEvent(StoredEvent event, boolean first) {
         if (raw) {
             terminal().write(event.event().data());
@@ -188,5 +201,9 @@ public final class ReadCommand extends HawserCommand {
 
     private void write(String text) {
         terminal().write(text.getBytes(StandardCharsets.UTF_8));
+=======
+    private EventPrinter.Format format() {
+        return raw ? EventPrinter.Format.RAW : json() ? EventPrinter.Format.JSON : EventPrinter.Format.PLAIN;
+>>>>>>> 3138ddb (Fetch a scan's pages several at a time, encode events faster, and give Kafka the standard load)
     }
 }

@@ -4,7 +4,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.cli.Terminal;
-import dev.hawser.cli.events.EventText;
+import dev.hawser.node.http.EventJson;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.FolderAudit;
@@ -140,7 +140,7 @@ public final class VerifyCommand extends HawserCommand {
     }
 
     private void printEvent(StoredEvent event) {
-        terminal().printBuffered(new String(EventText.json(event, true), StandardCharsets.UTF_8));
+        terminal().printBuffered(new String(EventJson.line(event, true), StandardCharsets.UTF_8));
     }
 
     private void verifyFolder(Path folder, TrustRoot root) throws IOException {

@@ -1,62 +1,78 @@
 package dev.hawser.node.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
-import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Stored events as JSON, for replies and for the command line. */
 public final class EventJson {
+    private static final int MOST_ON_ONE_THREAD = 128;
+
     private EventJson() {}
 
-    static int sizeHint(List<StoredEvent> events) {
-        return 256 + events.stream()
-                .mapToInt(stored -> stored.event().data().length * (stored.event().json() ? 3 : 4) / 3 + 256).sum();
-    }
-
-    /** One event as an object. Its payload keeps any line breaks. */
+    /** One event as an object. Its payload keeps any line breaks. Feeds mix streams, so they ask for the origin. */
     public static byte[] of(StoredEvent stored, boolean withOrigin) {
-        return Json.object(sizeHint(List.of(stored)), (json, raw) -> writeFields(stored, withOrigin, json, raw));
-    }
-
-    /** Writes the {@code events} field. Feeds mix streams, so they ask for each event's origin. */
-    static void writeAll(List<StoredEvent> events, boolean withOrigin, JsonGenerator json, OutputStream raw)
-            throws IOException {
-        json.writeArrayFieldStart("events");
-        for (StoredEvent stored : events) {
-            json.writeStartObject();
-            writeFields(stored, withOrigin, json, raw);
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-    }
-
-    private static void writeFields(StoredEvent stored, boolean withOrigin, JsonGenerator json, OutputStream raw)
-            throws IOException {
         Event event = stored.event();
+        StringBuilder fields = new StringBuilder(256).append('{');
         if (withOrigin) {
-            json.writeStringField("tenant", stored.tenant());
-            json.writeStringField("stream", stored.stream());
+            string(fields, "tenant", stored.tenant());
+            string(fields, "stream", stored.stream());
         }
-        json.writeNumberField("version", stored.version());
-        json.writeStringField("id", event.id());
-        json.writeStringField("type", event.type());
-        json.writeStringField("time", Instant.ofEpochMilli(stored.timeMillis()).toString());
+        fields.append("\"version\":").append(stored.version()).append(',');
+        string(fields, "id", event.id());
+        string(fields, "type", event.type());
+        string(fields, "time", Instant.ofEpochMilli(stored.timeMillis()).toString());
         // The flag is only the writer's claim: a Java client can set it on any bytes.
-        if (event.json() && JsonText.isValue(event.data())) {
-            json.writeFieldName("data");
-            json.writeRawValue("");
-            json.flush();
-            raw.write(event.data());
-        } else {
-            // The JDK's encoder is several times faster than Jackson's.
-            byte[] base64 = Base64.getEncoder().encode(event.data());
-            json.writeFieldName("data_base64");
-            json.writeRawUTF8String(base64, 0, base64.length);
+        return event.json() && JsonText.isValue(event.data())
+                ? join(fields.append("\"data\":"), event.data(), "}")
+                : join(fields.append("\"data_base64\":\""), Base64.getEncoder().encode(event.data()), "\"}");
+    }
+
+    /** The same on one line. */
+    public static byte[] line(StoredEvent stored, boolean withOrigin) {
+        byte[] json = of(stored, withOrigin);
+        for (int at = JsonText.nextControl(json, 0); at < json.length; at = JsonText.nextControl(json, at)) {
+            json[at] = ' ';
         }
+        return json;
+    }
+
+    /** Encodes items 0 to {@code count - 1}. That takes longer than fetching them, so many share the cores. */
+    public static List<byte[]> each(int count, IntFunction<byte[]> encode) {
+        IntStream items = IntStream.range(0, count);
+        return (count > MOST_ON_ONE_THREAD ? items.parallel() : items).mapToObj(encode).toList();
+    }
+
+    /** An object of the events, and then of other fields. */
+    static byte[] page(List<StoredEvent> events, boolean withOrigin, Json.Fields others) {
+        List<byte[]> encoded = each(events.size(), i -> of(events.get(i), withOrigin));
+        byte[] start = "{\"events\":[".getBytes(StandardCharsets.US_ASCII);
+        byte[] end = Json.object(256, others);
+        int commas = Math.max(0, encoded.size() - 1);
+        ByteBuffer page = ByteBuffer
+                .allocate(start.length + encoded.stream().mapToInt(each -> each.length).sum() + commas + 1 + end.length)
+                .put(start);
+        for (byte[] event : encoded) {
+            (page.position() == start.length ? page : page.put((byte) ',')).put(event);
+        }
+        return page.put((byte) ']').put((byte) ',').put(end, 1, end.length - 1).array();
+    }
+
+    private static void string(StringBuilder fields, String name, String value) {
+        JsonStringEncoder.getInstance().quoteAsString(value, fields.append('"').append(name).append("\":\""));
+        fields.append("\",");
+    }
+
+    private static byte[] join(StringBuilder before, byte[] data, String after) {
+        byte[] start = before.toString().getBytes(StandardCharsets.UTF_8);
+        byte[] end = after.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(start.length + data.length + end.length).put(start).put(data).put(end).array();
     }
 }

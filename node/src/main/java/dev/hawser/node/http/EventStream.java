@@ -5,6 +5,7 @@ import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Follower;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -47,9 +48,7 @@ final class EventStream implements Response.Chunks {
         }
         return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, encoder).exceptionally(error -> {
             ended = true;
-            ByteArrayOutputStream out = new ByteArrayOutputStream();
-            message(out, "event: problem", Problem.from(error, false).response().body());
-            return out.toByteArray();
+            return message("event: problem", Problem.from(error, false).response().body());
         });
     }
 
@@ -66,22 +65,22 @@ final class EventStream implements Response.Chunks {
         if (events.isEmpty()) {
             return ascii(follower.trouble() == null ? ": idle\n\n" : ": retrying a shard\n\n");
         }
-        ByteArrayOutputStream out = new ByteArrayOutputStream(EventJson.sizeHint(events));
         if (inPages) {
-            message(out, "id: " + batch.cursor(), FeedEndpoints.page(batch));
-            return out.toByteArray();
+            return message("id: " + batch.cursor(), FeedEndpoints.page(batch));
         }
-        for (int i = 0; i < events.size(); i++) {
-            message(out, "id: " + batch.cursorAfter(i), EventJson.of(events.get(i), true));
-        }
-        return out.toByteArray();
+        List<byte[]> messages = EventJson.each(events.size(),
+                i -> message("id: " + batch.cursorAfter(i), EventJson.of(events.get(i), true)));
+        ByteBuffer all = ByteBuffer.allocate(messages.stream().mapToInt(message -> message.length).sum());
+        messages.forEach(all::put);
+        return all.array();
     }
 
     /** A payload may hold line breaks between its tokens. Each starts a new data line, so none can start a field. */
-    private static void message(ByteArrayOutputStream out, String firstLine, byte[] json) {
+    private static byte[] message(String firstLine, byte[] json) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(firstLine.length() + json.length + 16);
         out.writeBytes(ascii(firstLine + "\ndata: "));
         int start = 0;
-        for (int i = 0; i < json.length; i++) {
+        for (int i = JsonText.nextControl(json, 0); i < json.length; i = JsonText.nextControl(json, i + 1)) {
             if (json[i] == '\n' || json[i] == '\r') {
                 out.write(json, start, i - start);
                 out.writeBytes(ascii("\ndata: "));
@@ -91,6 +90,7 @@ final class EventStream implements Response.Chunks {
         }
         out.write(json, start, json.length - start);
         out.writeBytes(ascii("\n\n"));
+        return out.toByteArray();
     }
 
     private static byte[] ascii(String text) {

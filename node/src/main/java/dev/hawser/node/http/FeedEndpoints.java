@@ -114,15 +114,14 @@ final class FeedEndpoints {
     }
 
     static byte[] page(FeedBatch batch) {
-        return Json.object(EventJson.sizeHint(batch.events()), (json, raw) -> {
-            EventJson.writeAll(batch.events(), true, json, raw);
+        return EventJson.page(batch.events(), true, json -> {
             json.writeStringField("cursor", batch.cursor());
             json.writeBooleanField("more", batch.more());
         });
     }
 
     private static Response position(Positions.Saved saved) {
-        return Response.json(200, Json.object(256, (json, raw) -> {
+        return Response.json(200, Json.object(256, json -> {
             json.writeStringField("cursor", saved.cursor());
             json.writeNumberField("version", saved.version());
         }));

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import dev.hawser.api.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** Jackson's streaming API, set up so that payloads pass through it unchanged. */
@@ -23,9 +22,9 @@ final class Json {
                     .maxNameLength(Limits.APPEND_BYTES).maxNumberLength(Limits.APPEND_BYTES).build())
             .build();
 
-    /** Writes an object's fields. {@code raw} is the stream under the generator. */
+    /** Writes an object's fields. */
     interface Fields {
-        void write(JsonGenerator json, OutputStream raw) throws IOException;
+        void write(JsonGenerator json) throws IOException;
     }
 
     private Json() {}
@@ -34,7 +33,7 @@ final class Json {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream(sizeHint);
         try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
             json.writeStartObject();
-            fields.write(json, bytes);
+            fields.write(json);
             json.writeEndObject();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

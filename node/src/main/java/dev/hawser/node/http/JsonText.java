@@ -2,6 +2,9 @@ package dev.hawser.node.http;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -12,6 +15,9 @@ import java.util.HexFormat;
  */
 final class JsonText {
     private static final int BAD = Integer.MAX_VALUE;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final byte[] TRUE = {'t', 'r', 'u', 'e'};
     private static final byte[] FALSE = {'f', 'a', 'l', 's', 'e'};
     private static final byte[] NULL = {'n', 'u', 'l', 'l'};
@@ -25,11 +31,31 @@ final class JsonText {
 
     /** Jackson lets overlong forms and encoded surrogates through, which other parsers refuse. */
     static boolean isUtf8(byte[] bytes) {
-        int highBits = 0;
-        for (byte each : bytes) {
-            highBits |= each;
+        long bits = 0;
+        int at = 0;
+        for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+            bits |= (long) LONGS.get(bytes, at);
         }
-        return highBits >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
+        for (; at < bytes.length; at++) {
+            bits |= bytes[at];
+        }
+        return (bits & HIGH_BITS) == 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
+    }
+
+    /** Where the next byte below a space is, or the length. In valid JSON it is a tab or a line break between tokens. */
+    static int nextControl(byte[] text, int from) {
+        int at = from;
+        for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
+            long word = (long) LONGS.get(text, at);
+            // Subtracting a space from each byte sets the high bit of one that was below it.
+            if (((word - ' ' * EACH_BYTE) & ~word & HIGH_BITS) != 0) {
+                break;
+            }
+        }
+        while (at < text.length && (text[at] & 0xFF) >= ' ') {
+            at++;
+        }
+        return at;
     }
 
     private static int value(byte[] text, int at, int depth) {

@@ -65,7 +65,7 @@ final class StreamEndpoints {
     }
 
     private static Response appended(Reply.Appended appended) {
-        return Response.json(appended.duplicate() ? 200 : 201, Json.object(192, (json, raw) -> {
+        return Response.json(appended.duplicate() ? 200 : 201, Json.object(192, json -> {
             json.writeNumberField("version", appended.version());
             json.writeStringField("token", appended.token());
             json.writeBooleanField("duplicate", appended.duplicate());
@@ -73,8 +73,7 @@ final class StreamEndpoints {
     }
 
     private static Response page(Reply.Page page) {
-        return Response.json(200, Json.object(EventJson.sizeHint(page.events()), (json, raw) -> {
-            EventJson.writeAll(page.events(), false, json, raw);
+        return Response.json(200, EventJson.page(page.events(), false, json -> {
             if (page.next() == 0) {
                 json.writeNullField("next");
             } else {

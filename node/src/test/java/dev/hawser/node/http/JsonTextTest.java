@@ -34,6 +34,17 @@ class JsonTextTest {
     }
 
     @Test
+    void aControlCharacterIsFoundAtAnyPlace() {
+        byte[] text = " !é請~\u007f ".repeat(3).getBytes(UTF_8);
+        assertEquals(text.length, JsonText.nextControl(text, 0));
+        for (int at = 0; at < text.length; at++) {
+            byte[] marked = text.clone();
+            marked[at] = (byte) (31 - at % 32);
+            assertEquals(at, JsonText.nextControl(marked, 0));
+        }
+    }
+
+    @Test
     void nestingHasTheParsersLimit() {
         for (int depth : List.of(Json.MAX_DEPTH, Json.MAX_DEPTH + 1, 100_000)) {
             byte[] text = ("[".repeat(depth) + "]".repeat(depth)).getBytes(UTF_8);

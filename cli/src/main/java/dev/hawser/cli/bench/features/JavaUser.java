@@ -40,11 +40,8 @@ record JavaUser(HawserClient client) implements User {
     @Override
     public Delivery scan(String tenant, String stream) {
         List<StoredEvent> events = new ArrayList<>();
-        for (ReadOptions next = ReadOptions.forward().withLimit(Limits.PAGE_EVENTS); next != null;) {
-            Reply.Page page = client.read(tenant, stream, next);
-            events.addAll(page.events());
-            next = next.after(page);
-        }
+        client.scan(tenant, stream, ReadOptions.forward().withLimit(Limits.PAGE_EVENTS), Long.MAX_VALUE)
+                .forEach(page -> events.addAll(page.events()));
         return () -> events;
     }
 

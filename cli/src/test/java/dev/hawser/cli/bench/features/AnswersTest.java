@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.CliException;
-import dev.hawser.cli.events.EventText;
+import dev.hawser.node.http.EventJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +44,6 @@ class AnswersTest {
     }
 
     private static String json(StoredEvent event) {
-        return new String(EventText.json(event, true), UTF_8);
+        return new String(EventJson.line(event, true), UTF_8);
     }
 }
