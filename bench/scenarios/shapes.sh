@@ -17,7 +17,14 @@ scenario_large_events() { steady $((half / 128)) --bytes 262144; }
 scenario_conditional() { steady "$half" --conditional 1; }
 scenario_retries() { steady "$half" --retries 0.5; }
 scenario_fresh_reads() { steady "$half" --fresh 1; }
-scenario_http() { steady $((CAPACITY / 3)) --via http; }
+
+# A new cluster has not yet run its HTTP code, and the load has many connections to open first.
+scenario_http() {
+    use_cluster
+    (($(metric 1 hawser_http_forwarded_total) > 0)) ||
+        fill $((CAPACITY / 5)) "$MEASURE" --tenant-set "skew-$SKEW" --tenants "$TENANTS" --skew "$SKEW" --via http
+    SETUP=$((SETUP + 6)) steady $((CAPACITY / 3)) --via http
+}
 
 scenario_wide_tenant() {
     use_cluster

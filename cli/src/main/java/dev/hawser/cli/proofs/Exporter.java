@@ -15,16 +15,19 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 
 /** Fetches the parts of an export. Pages are asked for ahead, from all of a shard's replicas in turn. */
 public final class Exporter {
     private static final int PAGES_AHEAD = 16;
+    private static final int CHECKPOINTS_AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private record Asked(Claim claim, long first, long last, CompletableFuture<ExportPage> page) {}
@@ -47,9 +50,14 @@ public final class Exporter {
     }
 
     public ExportHead head() throws InterruptedException {
+        List<Integer> shards = client.locate(calls.tenant()).shards();
         List<Checkpoint> checkpoints = new ArrayList<>();
-        for (int shard : client.locate(calls.tenant()).shards()) {
-            checkpoints.add(atAnyReplica(shard, node -> calls.checkpoint(node, shard)));
+        for (List<Integer> some : shards.stream().gather(Gatherers.windowFixed(CHECKPOINTS_AT_ONCE)).toList()) {
+            Iterator<CompletableFuture<Checkpoint>> asked = some.stream()
+                    .map(shard -> atNextReplica(shard, node -> calls.checkpoint(node, shard))).toList().iterator();
+            for (int shard : some) {
+                checkpoints.add(orElsewhere(asked.next(), shard, node -> calls.checkpoint(node, shard)));
+            }
         }
         List<Claim> claims = checkpoints.stream().map(Checkpoint::claim).toList();
         return new ExportHead(atAnyReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)),
@@ -69,12 +77,7 @@ public final class Exporter {
         }
         askAhead(unfinished);
         Asked asked = ahead.removeFirst();
-        ExportPage page;
-        try {
-            page = asked.page.get();
-        } catch (ExecutionException e) {
-            page = atAnyReplica(claim.shard(), node -> fetch(node, claim, first, asked.last));
-        }
+        ExportPage page = orElsewhere(asked.page, claim.shard(), node -> fetch(node, claim, first, asked.last));
         entriesPerPage = Math.clamp(page.count() * (768 << 10) / page.bytes().length, 1, 4096);
         return page;
     }
@@ -100,6 +103,15 @@ public final class Exporter {
 
     private CompletableFuture<ExportPage> fetch(int node, Claim claim, long first, long last) {
         return calls.page(node, claim, first, last).thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
+    }
+
+    private <T> T orElsewhere(CompletableFuture<T> asked, int shard, IntFunction<CompletableFuture<T>> again)
+            throws InterruptedException {
+        try {
+            return asked.get();
+        } catch (ExecutionException e) {
+            return atAnyReplica(shard, again);
+        }
     }
 
     private <T> T atAnyReplica(int shard, IntFunction<CompletableFuture<T>> call) throws InterruptedException {
