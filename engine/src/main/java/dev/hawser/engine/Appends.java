@@ -29,13 +29,14 @@ final class Appends {
     private final HostedShard shard;
     private final ShardSet set;
     private final Loop loop;
-    /** In log order, all of {@code term}. */
+    /** In log order, all of one term. */
     private final ArrayDeque<PendingAppend> proposed = new ArrayDeque<>(2);
     /** Waiting for a leader to be known or ready. */
     private final List<Waits.Wait> parked = new ArrayList<>(0);
     private final Quotas quotas = new Quotas();
     private long proposedBytes;
-    private long term;
+    /** Of the last term in which this replica proposed. */
+    private @Nullable RecentStreams written;
 
     Appends(HostedShard shard, ShardSet set) {
         this.shard = shard;
@@ -70,10 +71,20 @@ final class Appends {
     }
 
     private Precedents precedents(PendingAppend append) {
-        if (append.precedents == null || append.precedents.committed() != shard.committed()) {
+        if (append.precedents == null || !stillHold(append.precedents, append.draft)) {
             append.precedents = Precedents.of(loop.store, shard, append.draft);
         }
         return append.precedents;
+    }
+
+    private boolean stillHold(Precedents precedents, Draft draft) {
+        RecentStreams recent = writtenThisTerm();
+        return precedents.committed() == shard.committed()
+                || (recent != null && recent.unchangedSince(draft.streamKey(), precedents.committed()));
+    }
+
+    private @Nullable RecentStreams writtenThisTerm() {
+        return written != null && written.term() == shard.replica.term() ? written : null;
     }
 
     private void redirect(PendingAppend append) {
@@ -148,11 +159,18 @@ final class Appends {
             Batch batch = new Batch(firstVersion, loop.platform.wallMillis(), draft);
             append.position = shard.replica.propose(batch);
             append.lastVersion = batch.lastVersion();
-            term = shard.replica.term();
+            remember(draft, append.position);
             proposed.add(append);
             proposedBytes += draft.weight();
             set.proposals.add(append);
         }
+    }
+
+    private void remember(Draft draft, Position position) {
+        if (written == null || written.term() != position.term()) {
+            written = new RecentStreams(position.term(), position.index() - 1);
+        }
+        written.wrote(draft.streamKey(), position.index());
     }
 
     /** An entry at a waiting append's index may be another leader's, so the hash decides. */
@@ -171,7 +189,7 @@ final class Appends {
 
     void onChange() {
         onCommit();
-        if (shard.isDropped() || !shard.replica.leads() || shard.replica.term() != term) {
+        if (shard.isDropped() || !shard.replica.leads() || writtenThisTerm() == null) {
             while (!proposed.isEmpty()) {
                 release().refuse(ErrorCode.OUTCOME_UNKNOWN,
                         "the leader changed before the append was confirmed; retry it with the same event ids");

@@ -6,7 +6,7 @@ import dev.hawser.storage.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard's committed entries say about an append. It holds for as long as the shard commits nothing more, so it
+ * What a shard's committed entries say about an append. It holds until the append's stream gains an entry, so it
  * can be looked up before the append reaches the loop.
  *
  * @param committed the shard's commit before the lookups began

@@ -81,7 +81,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             command.addAll(heapMib() < 512 || coresPerProcess() == 1
                     ? List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=256m")
                     : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1",
-                            "-XX:NewSize=" + heapMib() / 4 + "m"));
+                            "-XX:NewSize=" + heapMib() * 2 / 5 + "m"));
         }
         if (crowded()) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.

@@ -2,6 +2,7 @@ package dev.hawser.protocol.crypto;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -45,6 +46,13 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
         return Sha256.of(root.write(cluster.write(Domain.SEAL.begin()).number(signer.node()).number(signer.rank())));
     }
 
+    /** An equal seal, which shares the other's signer and signature if both are of one flush. */
+    public Seal sharing(Seal other) {
+        return Arrays.equals(signature, other.signature) && signer.equals(other.signer)
+                ? new Seal(other.signer, other.signature, turns, path)
+                : this;
+    }
+
     public void write(WireWriter out) {
         signer.write(out);
         out.raw(signature).number(turns).list(path, Hash::write);
@@ -52,7 +60,7 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
 
     public static Seal read(WireReader in) {
         Seal seal = new Seal(Enrolment.read(in), in.raw(SigningKey.SIGNATURE_BYTES), in.smallNumber(),
-                in.list(MAX_DEPTH, Hash::read));
+                MerklePath.read(in));
         WireReader.require(seal.turns >>> seal.path.size() == 0, "turns past the path");
         return seal;
     }

@@ -90,7 +90,7 @@ public record Frame(Hash cluster, List<Message> messages) {
         return switch (in.u8()) {
             case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
                     in.bool(), in.number());
-            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, from -> Run.read(from, entries)));
+            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readRun));
             case 2 -> new ShowTerm(Shards.read(in), in.number(), TermProof.read(in));
             case 3 -> new Probe(Shards.read(in), in.number());
             case 4 -> new Canvass(Shards.read(in), Ballot.read(in), in.optional(Tip::read),
@@ -101,7 +101,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 8 -> new Attest(Shards.read(in), Claim.read(in), Seal.read(in));
             case 9 -> new Proven(Shards.read(in), Checkpoint.read(in));
             case 10 -> new Fetch(Shards.read(in), in.number());
-            case 11 -> new Copy(Shards.read(in), Run.read(in, entries));
+            case 11 -> new Copy(Shards.read(in), entries.readRun(in));
             case 12 -> new Pull(in.number());
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));
