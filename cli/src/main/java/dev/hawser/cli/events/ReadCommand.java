@@ -153,33 +153,12 @@ public final class ReadCommand extends HawserCommand {
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
     private void readStream(HawserClient client, String stream) {
-<<<<<<< HEAD
-        StreamPages pages = new StreamPages(options -> client.readAsync(tenant, stream, options),
-                (backward ? ReadOptions.backward() : ReadOptions.forward()).withFrom(from).withToken(token), limit);
-        Reply.Page page = pages.next();
-        if (json()) {
-            write("{\"events\":[");
-        }
-        for (long printed = 0;; page = pages.next()) {
-            for (StoredEvent event : page.events()) {
-                printEvent(event, printed++ == 0);
-            }
-            if (!pages.hasNext()) {
-                break;
-            }
-        }
-        if (json()) {
-            write("],\"next\":" + (page.next() == 0 ? "null" : Long.toString(page.next())) + ",\"head\":" + page.head()
-                    + ",\"token\":\""
-                    + page.token() + "\",\"served_by\":" + page.servedBy() + "}\n");
-=======
         ReadOptions options = new ReadOptions(from, Limits.PAGE_EVENTS, backward, token);
         EventPrinter printer = new EventPrinter(terminal(), format(), false, false);
         Reply.Page last = null;
         for (Reply.Page page : client.scan(tenant, stream, options, limit)) {
             printer.print(page.events());
             last = page;
->>>>>>> 3138ddb (Fetch a scan's pages several at a time, encode events faster, and give Kafka the standard load)
         }
         long next = Objects.requireNonNull(last).next();
         printer.end(
@@ -187,23 +166,7 @@ public final class ReadCommand extends HawserCommand {
                         + "\",\"served_by\":" + last.servedBy());
     }
 
-<<<<<<< HEAD
-    private void printEvent(StoredEvent event, boolean first) {
-        if (raw) {
-            terminal().write(event.event().data());
-        } else if (json()) {
-            write(first ? "" : ",");
-            terminal().write(EventText.json(event, false));
-        } else {
-            write(EventText.plain(event, false) + "\n");
-        }
-    }
-
-    private void write(String text) {
-        terminal().write(text.getBytes(StandardCharsets.UTF_8));
-=======
     private EventPrinter.Format format() {
         return raw ? EventPrinter.Format.RAW : json() ? EventPrinter.Format.JSON : EventPrinter.Format.PLAIN;
->>>>>>> 3138ddb (Fetch a scan's pages several at a time, encode events faster, and give Kafka the standard load)
     }
 }
