@@ -56,5 +56,7 @@ public final class Rehearsal {
         hawser.json("", "status");
         hawser.run("", "receipt", "t", "s", "1", "--out", receipt);
         hawser.json("", "verify", receipt);
+        // Otherwise a node would load and link all this on its event loop, at its first move or failover.
+        hawser.run("", "shards", "move", "--count", "2");
     }
 }

@@ -24,14 +24,15 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     /** Sizes the queues and the flush pacing for a node's share of the machine. */
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
         long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
+        // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
+        long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
         if (cores >= 2) {
-            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, 20_000, false);
+            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, busyRate, false);
         }
-        // A flush costs about the same anywhere, so a node with part of a core can afford that many fewer.
+        // A node with part of a core can afford that many fewer.
         long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES),
-                gatherMicros,
-                (long) (1500 * cores) + 1, true);
+                gatherMicros, busyRate, true);
     }
 
     public long pulseMillis() {
