@@ -35,7 +35,7 @@ final class FrontDoor {
     private final Directory directory;
     private final Reads reads;
     private final Admission appending;
-    private final Admission reading = new Admission(MAX_READS);
+    private final Admission reading = new Admission(MAX_READS, MAX_READS);
     private final AtomicInteger doubts = new AtomicInteger();
     /** Why this node cannot trust its directory copy yet, or null once it can. */
     private volatile @Nullable String notCurrent = "this node has just started";
@@ -45,7 +45,7 @@ final class FrontDoor {
         this.shards = shards;
         directory = loop.directory;
         reads = new Reads(shards);
-        appending = new Admission(shards.throttle.limit(loop.now(), 0));
+        appending = new Admission(shards.throttle.limit(loop.now(), 0), 2L * Limits.APPEND_BYTES);
     }
 
     void tick() {

@@ -6,7 +6,7 @@ package dev.hawser.engine;
  */
 final class Pacer {
     /** A shorter pause saves less than the timer costs. */
-    private static final long MIN_GATHER_NANOS = Long.getLong("hawser.leastGatherNanos", 100_000);
+    private static final long MIN_GATHER_NANOS = 250_000;
 
     private final Settings settings;
     private long entriesThen;

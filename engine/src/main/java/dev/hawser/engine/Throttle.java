@@ -12,7 +12,7 @@ final class Throttle {
     private static final int SLOW_PERIODS = 3;
     /** How long the quickest append is remembered, so that a disk or network that stays slower becomes the norm. */
     private static final int PERIODS_PER_AGE = 50;
-    private static final long LEAST_BYTES = 512 << 10;
+    private static final long LEAST_BYTES = 1 << 20;
 
     private final long mostBytes;
     private final long toleranceNanos;

@@ -42,9 +42,6 @@ public final class NodeThreads implements AutoCloseable {
     /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
     public static NodeThreads forOneNode(int networkThreads) {
         int cores = Runtime.getRuntime().availableProcessors();
-        if (Boolean.getBoolean("hawser.oneThread")) {
-            return new NodeThreads(1, 0, cores, 1);
-        }
         return new NodeThreads(networkThreads > 0 ? networkThreads : Math.clamp(cores / 2, 1, 4), cores > 1 ? 1 : 0,
                 cores, 1);
     }
