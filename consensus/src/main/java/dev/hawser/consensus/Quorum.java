@@ -31,11 +31,16 @@ final class Quorum {
 
     /** Whether a voice counts towards a majority. {@code peers} may be null to accept a vouch that is on record. */
     static boolean counts(Roster.Member member, Voice voice, @Nullable Peers peers) {
-        return switch (voice.standing()) {
-            case SURE -> voice.nonce() == member.nonce();
-            case VOUCHED -> peers == null || peers.vouched(member.node(), voice.nonce());
-            case UNSURE, BLANK -> false;
-        };
+        boolean vouched = peers == null || peers.vouched(member.node(), voice.nonce());
+        return counts(voice.standing(), holdsSeat(member.nonce(), voice.nonce()), vouched);
+    }
+
+    static boolean counts(Standing standing, boolean holdsSeat, boolean vouched) {
+        return (standing == Standing.SURE && holdsSeat) || (standing == Standing.VOUCHED && vouched);
+    }
+
+    static boolean holdsSeat(long seatedNonce, long nonce) {
+        return nonce == seatedNonce && nonce != 0;
     }
 
     /** For reads: only a sure majority will do. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in one shard: Raft in which no number is taken on trust. It does no I/O and has no clock, thread or
- * random source of its own. This class holds the term, the standing and the commit; the roles do the rest.
+ * random source of its own. This class holds the term and the commit; the seat and the roles do the rest.
  */
 public final class Replica {
     final int shard;
@@ -35,9 +35,9 @@ public final class Replica {
     final Observer observer;
     final Chain chain;
 
+    private final Seat seat;
     private Promise promise;
     private long term;
-    private Voice voice;
     private Role role;
     private Tally tally;
     private int leader;
@@ -48,7 +48,6 @@ public final class Replica {
     private @Nullable Peer distrusted;
     private boolean flushAsked;
     private boolean ackOwed;
-    private boolean clearingBlank;
     private boolean closed;
 
     /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
@@ -65,7 +64,7 @@ public final class Replica {
             promise = new Promise(newest.proof(), votedFor, promise.blank());
         }
         term = promise.term();
-        voice = new Voice(nonce, promise.blank() ? Standing.BLANK : Standing.UNSURE);
+        seat = new Seat(this, nonce);
         leader = promise.leader();
         tally = new Tally(chain, host.peers());
         role = new Follower(this, null);
@@ -205,22 +204,10 @@ public final class Replica {
         chain.append(run, this);
         if (replaces || run.first().body() instanceof Control) {
             tally = replaces ? new Tally(chain, host.peers()) : tally.reseated();
-            if (before.roster().seats(host.self(), voice.nonce())
-                    && !chain.roster().seats(host.self(), voice.nonce())) {
-                giveUpSeat();
-            }
+            seat.rosterChanged(before.roster());
         }
         tally.catchUp();
         deriveCommit();
-    }
-
-    /** Another incarnation may have promised things in this one's name, so this one starts over as unsure. */
-    private void giveUpSeat() {
-        Roster.Member seat = chain.roster().member(host.self());
-        if (seat != null && voice.standing() == Standing.SURE) {
-            observer.displaced();
-        }
-        speakAs(new Voice(host.random(), promise.blank() ? Standing.BLANK : Standing.UNSURE));
     }
 
     /**
@@ -234,7 +221,7 @@ public final class Replica {
             chain.loseAfter(index, tip);
             tally = new Tally(chain, host.peers());
             save(promise.withBlank(true));
-            speakAs(new Voice(host.random(), Standing.BLANK));
+            seat.startOver();
         }
     }
 
@@ -249,7 +236,7 @@ public final class Replica {
 
     private void countOwnAck() {
         if (chain.synced().term() == term) {
-            tally.matched(host.self(), chain.synced().index(), voice);
+            tally.matched(host.self(), chain.synced().index(), voice());
             deriveCommit();
         }
     }
@@ -269,7 +256,7 @@ public final class Replica {
     }
 
     private void reviewWaiting() {
-        reviewStanding();
+        seat.review();
         if (reads != null) {
             reads.review();
         }
@@ -285,30 +272,7 @@ public final class Replica {
         return checkpoints;
     }
 
-    private void reviewStanding() {
-        if (voice.standing() == Standing.SURE || clearingBlank) {
-            return;
-        }
-        Chain.Reign admitting = chain.committedReign();
-        if (admitting.control() != null && admitting.roster().seats(host.self(), voice.nonce())
-                && chain.synced().index() >= admitting.index()
-                && host.membership().version() >= admitting.control().directoryVersion()) {
-            if (promise.blank()) {
-                // Once sure it may be made a voter, and one that restarted as blank could leave its set no quorum.
-                clearingBlank = true;
-                save(promise.withBlank(false));
-                host.afterSync(() -> {
-                    clearingBlank = false;
-                    synced();
-                });
-            } else {
-                speakAs(new Voice(voice.nonce(), Standing.SURE));
-            }
-        }
-    }
-
-    private void speakAs(Voice changed) {
-        voice = changed;
+    void voiceChanged() {
         ackSoon();
         countOwnAck();
         observer.changed();
@@ -316,17 +280,7 @@ public final class Replica {
 
     /** Applies an operator's checked statement about this boot, never seen before. Returns whether it applied. */
     public boolean vouch(Vouch vouch) {
-        if (vouch.acceptLoss() && voice.standing() == Standing.BLANK) {
-            save(promise.withBlank(false));
-            speakAs(new Voice(voice.nonce(), Standing.UNSURE));
-            return true;
-        }
-        if (!vouch.acceptLoss() && (voice.standing() == Standing.UNSURE || voice.standing() == Standing.VOUCHED)) {
-            // A nonce that has lost its seat is never taken up again.
-            speakAs(new Voice(voice.nonce() == vouch.boot() ? vouch.boot() : vouch.nonce(), Standing.VOUCHED));
-            return true;
-        }
-        return false;
+        return seat.vouch(vouch);
     }
 
     /** Tells every member, with the next flush, how far this replica has synced. */
@@ -346,7 +300,7 @@ public final class Replica {
     long prefetch(int depth) {
         return depth == 0
                 ? term + leader
-                : chain.prefetch(depth - 1) + tally.prefetch(depth - 1) + voice.nonce()
+                : chain.prefetch(depth - 1) + tally.prefetch(depth - 1) + seat.prefetch(depth - 1)
                         + (depth == 1 ? Prefetch.header(role) + Prefetch.header(observer) : role.prefetch(depth - 2));
     }
 
@@ -374,17 +328,13 @@ public final class Replica {
     }
 
     Ack ack(long resendAfter, boolean wantsProof, long echo) {
-        // An empty replica takes no seat in a generation that is over. It may have been one of that generation's
-        // members, and deleted the very entries that ended it.
-        boolean seatless = voice.standing() == Standing.BLANK
-                && chain.roster().generation() < host.membership().settledGeneration(shard);
-        return new Ack(shard, term, chain.synced(), seatless ? Voice.SEATLESS : voice, resendAfter, wantsProof, echo);
+        return new Ack(shard, term, chain.synced(), seat.offered(), resendAfter, wantsProof, echo);
     }
 
     void broadcast(Message message) {
-        for (int seat = 0; seat < tally.members(); seat++) {
-            if (tally.member(seat) != host.self()) {
-                host.send(tally.member(seat), message);
+        for (int i = 0; i < tally.members(); i++) {
+            if (tally.member(i) != host.self()) {
+                host.send(tally.member(i), message);
             }
         }
     }
@@ -392,7 +342,7 @@ public final class Replica {
     /** Runs the timers, and returns whether they need to run again soon. */
     public boolean tick() {
         chain.tick();
-        reviewStanding();
+        seat.review();
         if (reads != null) {
             reads.tick();
         }
@@ -458,7 +408,7 @@ public final class Replica {
     /** Whether this replica may answer clients: it is sure, and not on its way out of the shard. */
     public boolean answers() {
         Roster roster = chain.committedRoster();
-        return voice.standing() == Standing.SURE
+        return voice().standing() == Standing.SURE
                 && (!roster.joint() || roster.incoming().contains(host.self()) || leads());
     }
 
@@ -476,7 +426,7 @@ public final class Replica {
     }
 
     public Voice voice() {
-        return voice;
+        return seat.voice();
     }
 
     public Chain chain() {

@@ -15,16 +15,15 @@ import org.jspecify.annotations.Nullable;
  * as objects, their cache misses were a third of the event loop's time.
  */
 final class Tally {
-    /** A seat's words: its node and seated nonce, then the index, nonce and weight of its newest matched ack. */
+    /** A seat's words: its node and seated nonce, then the index, nonce and standing of its newest matched ack. */
     private static final int NODE = 0;
     private static final int SEATED_NONCE = 1;
     private static final int INDEX = 2;
     private static final int NONCE = 3;
-    private static final int WEIGHT = 4;
+    private static final int STANDING = 4;
     private static final int WORDS = 5;
 
-    /** A weight is the ack's standing, raised to this if a vouch for it has been checked. */
-    private static final long VOUCH_CHECKED = Standing.values().length;
+    private static final Standing[] STANDINGS = Standing.values();
 
     /** Acks of entries that have not arrived. With only the newest, a slow replica would never match one. */
     private record Ahead(Ack oldest, @Nullable Ack newest) {}
@@ -91,13 +90,14 @@ final class Tally {
     /** Records a node's ack of an entry that this replica holds. */
     void matched(int node, long index, Voice voice) {
         int at = find(node);
-        long weight = voice.standing() == Standing.VOUCHED && peers.vouched(node, voice.nonce())
-                ? VOUCH_CHECKED
-                : voice.standing().ordinal();
+        // An unproven vouch says no more than that the replica is unsure.
+        Standing standing = voice.standing() == Standing.VOUCHED && !peers.vouched(node, voice.nonce())
+                ? Standing.UNSURE
+                : voice.standing();
         if (at >= 0 && (seats[at + NONCE] != voice.nonce() || index >= seats[at + INDEX])) {
             seats[at + INDEX] = index;
             seats[at + NONCE] = voice.nonce();
-            seats[at + WEIGHT] = weight;
+            seats[at + STANDING] = standing.ordinal();
         }
     }
 
@@ -150,11 +150,11 @@ final class Tally {
         int blank = 0;
         for (int at = 0, bit = 1; at < seats.length; at += WORDS, bit <<= 1) {
             if (seats[at + INDEX] >= index) {
-                long weight = seats[at + WEIGHT];
-                boolean isSeated = seats[at + NONCE] == seats[at + SEATED_NONCE] && seats[at + NONCE] != 0;
-                sure |= (isSeated && weight == Standing.SURE.ordinal()) || weight == VOUCH_CHECKED ? bit : 0;
+                Standing standing = STANDINGS[(int) seats[at + STANDING]];
+                boolean isSeated = Quorum.holdsSeat(seats[at + SEATED_NONCE], seats[at + NONCE]);
+                sure |= Quorum.counts(standing, isSeated, true) ? bit : 0;
                 seated |= isSeated ? bit : 0;
-                blank |= weight == Standing.BLANK.ordinal() ? bit : 0;
+                blank |= standing == Standing.BLANK ? bit : 0;
             }
         }
         return quorum.isMajority(sure) || quorum.isEveryone(seated, blank);

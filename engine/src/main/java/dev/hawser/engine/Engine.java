@@ -1,32 +1,22 @@
 package dev.hawser.engine;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.consensus.Prefetch;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.gate.Gate;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Proofs;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Verified;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +31,6 @@ public final class Engine {
 
     private final long boot;
     private final Loop loop;
-    private final Proofs proofs;
-    private final Gate gate;
     private final Liveness liveness;
     private final Flusher flusher;
     private final Pacer pacer;
@@ -52,9 +40,9 @@ public final class Engine {
     private final DirectorySync sync;
     private final DirectoryDesk desk;
     private final Lookout lookout;
-    private final AtomicLong waitingFrameBytes = new AtomicLong();
+    private final Inbound inbound;
+    private final Vouching vouching;
 
-    private final Set<Long> vouchNonces = new HashSet<>();
     private volatile boolean founded;
 
     private long tickAt;
@@ -62,8 +50,6 @@ public final class Engine {
     private long gatherUntil;
     private boolean awaitingSync;
     private long speakBy;
-    /** The longest that a frame has waited for the loop since the last tick. */
-    private long frameWaitNanos;
 
     /**
      * Recovers from the store.
@@ -75,8 +61,7 @@ public final class Engine {
             boolean firstBoot) {
         boot = platform.random().nextLong();
         loop = new Loop(settings, platform, directory, store);
-        proofs = new Proofs(directory, settings.rememberedSignatures());
-        gate = new Gate(settings.node(), directory, proofs, loop.counters.rejections());
+        Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
         liveness = new Liveness(loop, boot);
         flusher = new Flusher(loop, signer);
         pacer = new Pacer(settings, loop.now());
@@ -87,6 +72,8 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
         desk = new DirectoryDesk(loop, flusher, shards, sync);
         lookout = new Lookout(loop, flusher, liveness, desk);
+        inbound = new Inbound(shards, proofs, catchUp, sync, desk);
+        vouching = new Vouching(shards, flusher, proofs, boot);
         tickAt = loop.now();
         secondAt = loop.now();
         gatherUntil = loop.now();
@@ -160,8 +147,7 @@ public final class Engine {
     private void tick() {
         long failure = loop.settings.failureNanos();
         boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
-        boolean queueing = flusher.syncWaitNanos() > failure / 6 || frameWaitNanos > failure / 6;
-        frameWaitNanos = 0;
+        boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
         liveness.look(healthy, queueing, flusher.syncWaitNanos(), shards);
         boolean restless = shards.tick();
         tickAt = loop.now() + failure / (restless ? 60 : 12);
@@ -176,7 +162,7 @@ public final class Engine {
             shards.eachSecond();
             desk.eachSecond();
             lookout.eachSecond();
-            repeatVouch();
+            vouching.eachSecond();
         }
     }
 
@@ -191,105 +177,18 @@ public final class Engine {
 
     /** Takes one frame from a peer. The buffer is not kept. */
     public void receive(Peer from, ByteBuffer frame) {
-        int encodedBytes = frame.remaining();
-        List<Verified> passed = gate.admit(from, frame);
-        if (!passed.isEmpty()) {
-            long bytes = Math.max(encodedBytes, entryWeight(passed));
-            waitingFrameBytes.addAndGet(bytes);
-            loop.post(new Arrival(passed, bytes, loop.platform.nanos()));
-            if (loop.settings.frugal()) {
-                loop.platform.wake();
-            }
-        }
-    }
-
-    /** A frame that has passed the gate, and waits for the loop. */
-    private final class Arrival implements Errand {
-        private final List<Verified> messages;
-        private final long bytes;
-        private final long arrivedAt;
-
-        Arrival(List<Verified> messages, long bytes, long arrivedAt) {
-            this.messages = messages;
-            this.bytes = bytes;
-            this.arrivedAt = arrivedAt;
-        }
-
-        @Override
-        public void announce(Prefetch prefetch) {
-            prefetch.want(messages);
-        }
-
-        @Override
-        public void run() {
-            frameWaitNanos = Math.max(frameWaitNanos, loop.platform.nanos() - arrivedAt);
-            waitingFrameBytes.addAndGet(-bytes);
-            messages.forEach(Engine.this::dispatch);
-        }
-    }
-
-    private static long entryWeight(List<Verified> messages) {
-        long weight = 0;
-        for (Verified verified : messages) {
-            weight += verified.message().entryWeight();
-        }
-        return weight;
-    }
-
-    private void dispatch(Verified verified) {
-        Peer from = verified.from();
-        // The key may have been retired while the frame waited.
-        Rejection rejection = from.keyRank() < loop.directory.keyFloor(from.node())
-                ? Rejection.RETIRED_KEY
-                : route(from.node(), verified);
-        if (rejection != null) {
-            loop.counters.rejections().count(from.node(), rejection);
-        }
-        loop.runDeferred();
-    }
-
-    private @Nullable Rejection route(int from, Verified verified) {
-        switch (verified.message()) {
-            case Message.ForShard message -> {
-                if (message instanceof Message.Ack ack && ack.echo() != 0) {
-                    catchUp.onEcho(from, ack.echo());
-                }
-                return shards.receive(verified, message);
-            }
-            case Message.Deltas deltas -> {
-                return sync.accept(deltas.deltas());
-            }
-            case Message.Pull pull -> sync.onPull(from, pull.after());
-            case Message.Report report -> desk.onReport(from, report);
-            case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
-        }
-        return null;
+        inbound.receive(from, frame);
     }
 
     /** While this is true, the transport should stop reading peers' frames. */
     public boolean backlogged() {
         long bound = loop.settings.queueBytes();
-        return waitingFrameBytes.get() > bound || loop.store.backlogBytes() > bound;
+        return inbound.waitingBytes() > bound || loop.store.backlogBytes() > bound;
     }
 
     /** A data lane to the node has opened. */
     public void linked(int node) {
-        loop.post(() -> showVouch(node));
-    }
-
-    /** A peer may have missed it, and counts this node's votes only once it has seen it. */
-    private void repeatVouch() {
-        if (shards.host.ownVouch() != null
-                && shards.all().stream().anyMatch(shard -> shard.replica.voice().standing() == Standing.VOUCHED)) {
-            liveness.peers(_ -> true).forEach(this::showVouch);
-        }
-    }
-
-    private void showVouch(int node) {
-        Vouch vouch = shards.host.ownVouch();
-        if (vouch != null) {
-            flusher.send(node, new Message.Vouched(vouch));
-        }
+        loop.post(() -> vouching.show(node));
     }
 
     /** Answers any request but a {@link Request.Call}, once, on any thread. */
@@ -306,22 +205,7 @@ public final class Engine {
 
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
     public CompletableFuture<Reply> vouch(Vouch vouch) {
-        return onLoop(() -> {
-            if (vouch.node() != loop.self() || vouch.boot() != boot || proofs.check(vouch) != null) {
-                return Reply.Failure.of(ErrorCode.FORBIDDEN,
-                        "the statement is not the current authority's, or not about this boot of this node");
-            }
-            if (!vouchNonces.add(vouch.nonce())) {
-                return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
-            }
-            shards.host.remember(vouch);
-            liveness.peers(_ -> true).forEach(this::showVouch);
-            long changed = 0;
-            for (HostedShard shard : shards.all()) {
-                changed += shard.replica.vouch(vouch) ? 1 : 0;
-            }
-            return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
-        });
+        return onLoop(() -> vouching.apply(vouch));
     }
 
     /**

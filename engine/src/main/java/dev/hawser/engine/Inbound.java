@@ -1,0 +1,121 @@
+package dev.hawser.engine;
+
+import dev.hawser.consensus.Prefetch;
+import dev.hawser.protocol.gate.Gate;
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.message.Message;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Takes peers' frames through the gate, on the thread that brought them, and then to their places on the loop. */
+final class Inbound {
+    private final Loop loop;
+    private final Gate gate;
+    private final ShardSet shards;
+    private final CatchUp catchUp;
+    private final DirectorySync sync;
+    private final DirectoryDesk desk;
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private long longestWaitNanos;
+
+    Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, DirectorySync sync, DirectoryDesk desk) {
+        this.shards = shards;
+        this.catchUp = catchUp;
+        this.sync = sync;
+        this.desk = desk;
+        loop = shards.loop;
+        gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections());
+    }
+
+    void receive(Peer from, ByteBuffer frame) {
+        int encodedBytes = frame.remaining();
+        List<Verified> passed = gate.admit(from, frame);
+        if (!passed.isEmpty()) {
+            long bytes = Math.max(encodedBytes, entryWeight(passed));
+            waitingBytes.addAndGet(bytes);
+            loop.post(new Arrival(passed, bytes, loop.platform.nanos()));
+            if (loop.settings.frugal()) {
+                loop.platform.wake();
+            }
+        }
+    }
+
+    long waitingBytes() {
+        return waitingBytes.get();
+    }
+
+    /** The longest that a frame has waited for the loop since the last call. */
+    long takeLongestWaitNanos() {
+        long longest = longestWaitNanos;
+        longestWaitNanos = 0;
+        return longest;
+    }
+
+    /** A frame that has passed the gate, and waits for the loop. */
+    private final class Arrival implements Errand {
+        private final List<Verified> messages;
+        private final long bytes;
+        private final long arrivedAt;
+
+        Arrival(List<Verified> messages, long bytes, long arrivedAt) {
+            this.messages = messages;
+            this.bytes = bytes;
+            this.arrivedAt = arrivedAt;
+        }
+
+        @Override
+        public void announce(Prefetch prefetch) {
+            prefetch.want(messages);
+        }
+
+        @Override
+        public void run() {
+            longestWaitNanos = Math.max(longestWaitNanos, loop.platform.nanos() - arrivedAt);
+            waitingBytes.addAndGet(-bytes);
+            messages.forEach(Inbound.this::dispatch);
+        }
+    }
+
+    private static long entryWeight(List<Verified> messages) {
+        long weight = 0;
+        for (Verified verified : messages) {
+            weight += verified.message().entryWeight();
+        }
+        return weight;
+    }
+
+    private void dispatch(Verified verified) {
+        Peer from = verified.from();
+        // The key may have been retired while the frame waited.
+        Rejection rejection = from.keyRank() < loop.directory.keyFloor(from.node())
+                ? Rejection.RETIRED_KEY
+                : route(from.node(), verified);
+        if (rejection != null) {
+            loop.counters.rejections().count(from.node(), rejection);
+        }
+        loop.runDeferred();
+    }
+
+    private @Nullable Rejection route(int from, Verified verified) {
+        switch (verified.message()) {
+            case Message.ForShard message -> {
+                if (message instanceof Message.Ack ack && ack.echo() != 0) {
+                    catchUp.onEcho(from, ack.echo());
+                }
+                return shards.receive(verified, message);
+            }
+            case Message.Deltas deltas -> {
+                return sync.accept(deltas.deltas());
+            }
+            case Message.Pull pull -> sync.onPull(from, pull.after());
+            case Message.Report report -> desk.onReport(from, report);
+            case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
+        }
+        return null;
+    }
+}
