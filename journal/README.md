@@ -25,6 +25,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A JVM command that starts quickly](quick-starts.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
 - [Small boxes, and many of them](scale.md)
+- [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)
 - [Where an append's CPU goes, and two trade-offs](where-the-cpu-goes.md)
 - [How the log reaches the disk](write-path.md)

@@ -1,0 +1,38 @@
+# Rereading the caveats
+
+The rule: a warning that allows a wrong answer, a loss, a leak or an unbounded cost under default settings is a bug. A
+model went through the known gaps, the manual and the commands' help with it. None of this is a measured trade-off.
+
+## Fixed
+
+| Gap | What it allowed | Fix | Test |
+|---|---|---|---|
+| Only the command checked that a shard can spare a node | **Loss.** Three `node remove` commands at once each saw five members, and a removal is for good. | The order names the version that was checked, and is refused if another removal came after. Every node also refuses one that leaves a majority removed. | `aRemovalIsRefusedIfAnother...`, `onlyForceRemoves...` |
+| A client believed the version of its routes | **Wrong answers and a leak.** One node could name the highest version, retire all the others, and keep the client's requests after its own key was revoked. | Routes change when two nodes give the same ones. | `oneNodesRoutesHide...`, `twoSeedsOverrule...` |
+| A vouch did nothing for a replica that had drawn a new nonce | **A wrong answer** to the operator: the command counted such replicas as vouched for, and the shard stayed down. | The statement carries a fresh nonce for them, and works once. The command prints the node's own count. | `aReplicaThatLostItsSeat...` |
+| A seal under an authority not yet heard of counted as `bad_signature` | A critical alert in a routine rotation | `unknown_authority` | `aSealUnderAnAuthority...` |
+| The same alert fired on `broken_chain` | The same, after an ordinary failover: 12 of 1,500 simulator seeds with no liar | It is out of the alert, as is `conflict`, which by reading has the same cause. The simulator now fails on every reason that the alert names. | `NoFalseAlarms` |
+| Each copy of a report was appended to the directory until the first was applied | **Cost.** One key could add 1,024 records a second to a log that every node keeps. | One record a second for each subject | `copiesOfOneReport...` |
+
+**Removal.** Having the directory's leader gather the members' standing would only repeat the command's check, and no
+other node could verify it. A node that crashes just after the check is no different from one that crashes just after
+the commit. Only a second removal is both fatal and visible in the log.
+
+**Routes.** Signed routes would be best, but they are derived from the whole directory log, which a client cannot replay.
+Letting any later answer replace the routes would let a removed node undo its own removal. Two witnesses cost a second
+request when the routes change. The first routes still rest on one seed; after three failures to confirm them the client
+also asks the seeds that they retire, which shows those seeds its key.
+
+**Vouching.** Taking the boot's nonce up again is simpler, but the committed roster may still seat it while a later entry
+gives the seat to a twin, and the replica would then count itself sure.
+
+## Kept
+
+| Caveat | Why |
+|---|---|
+| A node that is cut off from the directory serves token reads for a revoked key | The only cure is for reads to wait for the directory, and then its outage is everyone's. |
+| A bundle restored with its `first-boot` file makes an empty disk look new | Such a replica is unsure, so it is one more old disk, within the minority that P8 allows. |
+| A leader's entries that never commit use its followers' heap | It needs a member's key. A cap [deadlocks an honest catch-up](raft-without-trusted-numbers.md). |
+| Profiles go on trusting a stolen authority | A client has nothing else to tell the thief's successor from the real one. |
+| Two `keys revoke` commands at once can stop a shard | `keys enrol` undoes it, and nothing is lost. |
+| `--force` and `--accept-loss` lose data | They are not defaults, and say so. A forced removal is marked in `audit`. |
