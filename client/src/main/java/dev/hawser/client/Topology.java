@@ -9,6 +9,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,8 @@ final class Topology {
     private static final int TRIES_TO_CONFIRM = 3;
 
     final Witnesses witnesses = new Witnesses();
+    /** Ranks the nodes, differently for each client. */
+    private final int taste = ThreadLocalRandom.current().nextInt() | 1;
     private final Shared shared;
     private final EventLoop loop;
     private final Link.Observer observer;
@@ -199,7 +202,13 @@ final class Topology {
             return leaders[call.shard];
         }
         int near = shared.options().nearNode();
-        return near != 0 && call.lastNode == 0 && candidates(call).contains(near) ? near : 0;
+        if (near != 0 && call.lastNode == 0 && candidates(call).contains(near)) {
+            return near;
+        }
+        // A feed's shards lie mixed in each node's log, so every node that serves some reads them all from its disk.
+        return call.lastNode == 0 && call.request instanceof Request.Feed feed && feed.waitMillis() <= 1
+                ? candidates(call).stream().max(Comparator.comparingInt(node -> node * taste)).orElse(0)
+                : 0;
     }
 
     private List<Integer> candidates(Call call) {

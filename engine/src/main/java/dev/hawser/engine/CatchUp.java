@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  */
 final class CatchUp {
     private static final int BATCH_BYTES = 256 << 10;
+    /** A shard has one read at a time, so one that is copied alone needs larger ones. */
+    private static final int LONE_BATCH_BYTES = 1 << 20;
     /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
     private static final int MAX_BATCH_BYTES = 12 << 20;
     /** What a run counts as at least, for its signature. */
@@ -128,7 +130,7 @@ final class CatchUp {
         long bytes = 0;
         long runs = 0;
         while (batches.size() < loads.size() && Math.max(bytes, runs * LEAST_RUN_BYTES) < BATCH_BYTES) {
-            batches.add(read(loads.get(batches.size()), mostRuns));
+            batches.add(read(loads.get(batches.size()), mostRuns, loads.size() == 1 ? LONE_BATCH_BYTES : BATCH_BYTES));
             bytes += batches.getLast().stream().mapToLong(Run::weight).sum();
             runs += batches.getLast().size();
         }
@@ -136,7 +138,7 @@ final class CatchUp {
         return batches;
     }
 
-    private List<Run> read(Load load, int mostRuns) {
+    private List<Run> read(Load load, int mostRuns, int mostBytes) {
         List<Run> runs = new ArrayList<>();
         try {
             int bytes = 0;
@@ -144,7 +146,7 @@ final class CatchUp {
                 runs.add(run);
                 bytes += run.weight();
                 boolean enough = run.last().term() > load.pastTerm
-                        ? bytes >= BATCH_BYTES || runs.size() >= mostRuns
+                        ? bytes >= mostBytes || runs.size() >= mostRuns
                         : bytes >= MAX_BATCH_BYTES;
                 run = enough ? null : loop.store.run(load.shard, run.last().index() + 1);
             }

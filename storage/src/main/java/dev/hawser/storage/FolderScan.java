@@ -14,13 +14,11 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
@@ -31,7 +29,6 @@ import java.util.stream.Stream;
 public final class FolderScan {
     private static final int READ_AHEAD_BYTES = 4 << 20;
     private static final int MOST_HELD_BYTES = 64 << 20;
-    private static final int BATCH_BYTES = 2 << 20;
 
     /** Receives each shard's runs in order from index 1. Shards are interleaved. */
     public interface Visitor {
@@ -111,29 +108,19 @@ public final class FolderScan {
      * it throws, this throws what it threw earliest in the log.
      */
     public void forEachRun(int laneCount, Visitor visitor) throws IOException {
-        List<ScanLane> lanes = Stream
+        ScanLanes lanes = new ScanLanes(Stream
                 .generate(() -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, visitor))
-                .limit(laneCount).toList();
+                .limit(laneCount).toList());
         try {
             scan(record -> {
                 Replica last = outline.replica(record.shard());
-                if (last != null && last.incarnation == record.incarnation()
-                        && lanes.get(Math.floorMod(record.shard(), laneCount)).add(record.copy()) > BATCH_BYTES) {
-                    advance(lanes, ScanLane::replayAdded);
+                if (last != null && last.incarnation == record.incarnation()) {
+                    lanes.add(record);
                 }
             }, (_, _) -> {});
-            advance(lanes, ScanLane::replayAdded);
-            advance(lanes, ScanLane::finish);
+            lanes.finish();
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
-        }
-    }
-
-    private static void advance(List<ScanLane> lanes, Consumer<ScanLane> step) {
-        Optional<ScanLane.Failure> first = lanes.parallelStream().flatMap(lane -> lane.attempt(step).stream())
-                .min(Comparator.comparingLong(ScanLane.Failure::address));
-        if (first.isPresent()) {
-            throw first.get().problem();
         }
     }
 

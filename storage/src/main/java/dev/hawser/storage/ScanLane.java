@@ -5,7 +5,6 @@ import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,12 +27,10 @@ final class ScanLane {
     private final Map<Long, Gap> gaps;
     private final FolderScan.Visitor visitor;
     private final Replay replay;
-    private final List<LogRecord> added = new ArrayList<>();
     private final Map<Integer, Long> ends = new HashMap<>();
     private final Set<Integer> shardsWithGaps = new HashSet<>();
     /** The newest runs, so that most need not be read and hashed again when their commit comes. */
     private final LinkedHashMap<Long, Run> held = new LinkedHashMap<>();
-    private long addedBytes;
     private long heldBytes;
     private long address;
 
@@ -47,13 +44,6 @@ final class ScanLane {
         replay = new Replay(catalog, (_, run) -> visitor.run(take(run.address()), true));
     }
 
-    /** Returns the bytes that now wait for {@link #replayAdded}. */
-    long add(LogRecord record) {
-        added.add(record);
-        addedBytes += record.length();
-        return addedBytes;
-    }
-
     Optional<Failure> attempt(Consumer<ScanLane> step) {
         try {
             step.accept(this);
@@ -63,8 +53,8 @@ final class ScanLane {
         }
     }
 
-    void replayAdded() {
-        for (LogRecord record : added) {
+    void replay(List<LogRecord> records) {
+        for (LogRecord record : records) {
             address = record.address();
             if (record.kind() == LogRecord.Kind.RUN) {
                 replayRun(record);
@@ -72,8 +62,6 @@ final class ScanLane {
                 replay.record(record);
             }
         }
-        added.clear();
-        addedBytes = 0;
     }
 
     private void replayRun(LogRecord record) {

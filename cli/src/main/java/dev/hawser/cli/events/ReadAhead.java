@@ -81,7 +81,7 @@ final class ReadAhead implements Feeds.Sender {
 
     private CompletableFuture<Reply> ask(Request.Feed feed, long after, int waitMillis) {
         return sender.send(new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), after,
-                Limits.PAGE_EVENTS, waitMillis));
+                depth > 1 ? Limits.PAGE_EVENTS : feed.limit(), waitMillis));
     }
 
     private NavigableMap<Long, CompletableFuture<Reply>> pagesOf(Request.Feed feed) {

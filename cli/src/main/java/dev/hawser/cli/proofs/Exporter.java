@@ -14,6 +14,8 @@ import dev.hawser.protocol.quorum.Claim;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -21,10 +23,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 
-/** Fetches the parts of an export. Pages are asked for ahead, from all of a shard's replicas in turn. */
+/** Fetches the parts of an export. Pages are asked for ahead, and from as few nodes as will do: a tenant's shards lie mixed in each node's log, so every node that serves some reads them all from its disk. */
 public final class Exporter {
     private static final int PAGES_AHEAD = 16;
     private static final int CHECKPOINTS_AT_ONCE = 32;
@@ -40,7 +43,8 @@ public final class Exporter {
     private Reply.Routes routes;
     /** Follows the size of the entries, so that most ranges just fit in a page. */
     private long entriesPerPage = 64;
-    private int turn;
+    /** Ranks the nodes, differently for each export. */
+    private final int taste = ThreadLocalRandom.current().nextInt() | 1;
 
     public Exporter(HawserClient client, String tenant) {
         this.client = client;
@@ -139,7 +143,7 @@ public final class Exporter {
         }
         List<Integer> well = members.stream().filter(node -> !failedNodes.contains(node)).toList();
         List<Integer> choice = well.isEmpty() ? members : well;
-        int node = choice.get(Math.floorMod(turn++, choice.size()));
+        int node = Collections.max(choice, Comparator.comparingInt(member -> member * taste));
         return call.apply(node).whenComplete((_, failure) -> {
             if (failure != null) {
                 failedNodes.add(node);

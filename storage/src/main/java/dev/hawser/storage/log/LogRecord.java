@@ -41,6 +41,9 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
 
     /** The same record, with bytes that outlive a scan's buffer. */
     public LogRecord copy() {
+        if (storedBytes < length()) {
+            return this; // It was made whole in a buffer of its own.
+        }
         return new LogRecord(address, kind, shard, incarnation, number,
                 ByteBuffer.allocate(length()).put(0, bytes, 0, length()), storedBytes);
     }
