@@ -70,9 +70,30 @@ scenario_restart() {
     while (($(megabytes "$cluster/node-5/data") < ${RESTART_GB:-10} * 1000)); do
         fill "${rate:-$((CAPACITY * 3 / 4))}" 8 --tenant-set skew-0 --tenants "$TENANTS" --skew 0 --reads 0
     done
+    time_restart
+}
+
+# Ten million streams of one small event, in four steps. Node 5 restarts after the first million and at the end.
+scenario_many_streams() {
+    new_cluster 5
+    local pace=${rate:-40000} millions jdk
+    jdk=$("$bench/../dist/src/main/bin/find-java")
+    for millions in 1 3 3 3; do
+        local MEASURE=$((millions * 1000000 / pace - WARMUP + 1))
+        schedule
+        standard_load main "$pace" --streams 2500 --bytes 64
+        await_loads
+        "$jdk/bin/jcmd" "$(pid_of 1)" GC.run >/dev/null
+        report main "entries $(metric 1 hawser_entries_stored_total) heap $(($(metric 1 hawser_heap_used_bytes) >> 20)) MiB"
+        ((millions > 1)) || time_restart
+    done
+    time_restart
+}
+
+time_restart() {
     hawser append skew-0-0 probe <<<'{}' >/dev/null
     local entries began serving
-    entries=$(metric 5 hawser_entries_stored_total)
+    entries=$(metric 1 hawser_entries_stored_total)
     kill_node 5
     evict_data
     began=$(now_ms)
