@@ -71,14 +71,13 @@ public sealed interface Request {
         }
     }
 
-    /**
-     * A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}.
-     *
-     * @param readOnly lets a client send it again, to another node; it is not sent itself
-     */
-    record Call(String key, String operation, byte[] body, boolean readOnly) implements Request {
-        public Call(String key, String operation, byte[] body) {
-            this(key, operation, body, false);
+    /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
+    record Call(String key, String operation, byte[] body) implements Request {
+        private static final List<String> QUERIES = List.of("directory", "genesis", "receipt");
+
+        /** Whether it changes nothing and any node can answer it, so that it may be sent again to another. */
+        public boolean isQuery() {
+            return QUERIES.contains(operation);
         }
 
         @Override

@@ -182,21 +182,12 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private String receipt(WireWriter request) {
-        return new String(query("receipt", request.toBytes()), StandardCharsets.UTF_8);
-    }
-
-    /** Runs a named operation that changes nothing, at any node, and at another if that one fails or is slow. */
-    public byte[] query(String operation, byte[] body) {
-        return await(() -> queryAsync(operation, body), ErrorCode.UNAVAILABLE);
-    }
-
-    public CompletableFuture<byte[]> queryAsync(String operation, byte[] body) {
-        return atNode(0).ask(new Request.Call(key, operation, body, true), Reply.Result.class, Reply.Result::body);
+        return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
     }
 
     /**
      * Runs a named operation at one node, or with 0 at whichever takes it. An operation that may have run is never
-     * sent again: its outcome is then unknown.
+     * sent again, unless it is a {@linkplain Request.Call#isQuery() query}: its outcome is then unknown.
      */
     public byte[] call(int at, String operation, byte[] body) {
         return await(() -> callAsync(at, operation, body), ErrorCode.OUTCOME_UNKNOWN);

@@ -134,7 +134,7 @@ class OutcomeTest extends ClientFixture {
                 : node == cluster.got(Request.Call.class).get(0)
                         ? MockCluster.SILENCE
                         : new Reply.Result(new byte[]{7});
-        CompletableFuture<byte[]> query = client.queryAsync("directory", new byte[0]);
+        CompletableFuture<byte[]> query = client.callAsync(0, "directory", new byte[0]);
         await(() -> !cluster.got(Request.Call.class).isEmpty());
         cluster.node(cluster.got(Request.Call.class).get(0)).kill();
         assertEquals(7, query.join()[0]);

@@ -100,12 +100,12 @@ public final class AdminClient {
     }
 
     private CompletableFuture<DirectoryView> directoryAt(int node) {
-        return (node == 0 ? client.queryAsync(DIRECTORY, new byte[0]) : client.callAsync(node, DIRECTORY, new byte[0]))
+        return client.callAsync(node, DIRECTORY, new byte[0])
                 .thenApply(bytes -> WireReader.whole(bytes, DirectoryView::read));
     }
 
     public Genesis genesis() {
-        return Genesis.decode(client.query(GENESIS, new byte[0]));
+        return Genesis.decode(client.call(0, GENESIS, new byte[0]));
     }
 
     /** Submits a signed order to the directory's leader. It is safe to repeat. */

@@ -24,7 +24,7 @@ public record ProofCalls(HawserClient client, String tenant) {
     /** Asks for the receipt of the event with an id or, if that is null, with a version. */
     public static Request.Call receipt(String key, String tenant, String stream, long version, @Nullable String id) {
         return new Request.Call(key, RECEIPT, new WireWriter().string(tenant).string(stream).number(version)
-                .optional(id, (text, out) -> out.string(text)).toBytes(), true);
+                .optional(id, (text, out) -> out.string(text)).toBytes());
     }
 
     /** At a replica of the shard: a checkpoint that covers every append acknowledged before this call. */
