@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
-    private static final boolean INLINE = System.getProperty("sun.java.command", "").matches(System.getProperty("hawser.inlineIf", "-"));
     private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
 
     private final ShardSet set;
@@ -37,8 +36,6 @@ final class Reads {
         }));
         if (own == null) {
             whenFresh(shard, pending, serve);
-        } else if (INLINE && shard.isAnswering() && shard.committed() >= own.position().index()) {
-            Pages.serve(shard, set, pending, () -> pages.read(shard.id, read, tenant, own));
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
             serve.run();
         } else {
