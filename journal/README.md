@@ -6,6 +6,7 @@ code, tests and reviews of this project were made by models. For today's product
 Start with [what we took from prior art](prior-art-and-measurements.md), then
 [the consensus core](raft-without-trusted-numbers.md).
 
+- [Admitting appends by their delay](overload.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Bugs found by torture](bugs-found-by-torture.md)
 - [Client routing and retries](client-routing-and-retries.md)
@@ -16,6 +17,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What holds the indexes](index-store.md)
 - [Each seal carries its key's enrolment](keys-carry-their-enrolment.md)
 - [Links and lanes](links-and-lanes.md)
+- [The loop waits for memory](cache-misses.md)
 - [A review by a model that did not write the code](model-review.md)
 - [A new user's trial](new-user-trial.md)
 - [Tuning the peers](peers.md)

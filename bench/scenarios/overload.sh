@@ -30,3 +30,30 @@ scenario_slow_signatures() {
     jq -e '.elections == 0' "$work/base.json" >/dev/null
     discard_cluster
 }
+
+by_second() { jq -r --argjson from "$2" '"p99 by second " + (.timeline[$from:] | map(.append_p99_ms | round) | join(","))' "$work/$1.json"; }
+
+# Half of capacity for 10 s, nothing for 15 s, and then half of capacity again at once. Only the last part is listed.
+scenario_after_idleness() {
+    use_cluster
+    echo "${rate:-$half}" >"$work/main.rate"
+    awk -v rate="${rate:-$half}" 'BEGIN {
+        print "at_us,op,tenant,stream,bytes"
+        for (at = 0; at < 30; at -= log(1 - rand()) / rate) {
+            if (at >= 10 && at < 25) at = 25
+            printf "%d,append,idle-%d,s%d,2048\n", at * 1e6, rand() * 4096, rand() * 100
+        }
+    }' >"$work/trace.csv"
+    hawser bench --json --timeline --trace "$work/trace.csv" --warmup 0 >"$work/main.json"
+    echo "$name:${rate:-$half} $(by_second main 25)"
+}
+
+# Node 5 is restarted as the measured time begins, and takes its shards back with nothing compiled yet.
+scenario_cold_node() {
+    half_load
+    at 0
+    kill_node 5
+    start_node 5
+    await_loads
+    report main "$(by_second main 0)"
+}

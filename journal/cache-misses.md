@@ -1,0 +1,77 @@
+# The loop waits for memory
+
+## The problem, and how we knew
+
+The one thread that owns a node's replicas spent 12 to 16 µs on an entry, for a few thousand instructions. The profile
+was flat, and the time sat on first reads of fields. The virtual machine has no hardware counters, so we measured its
+memory with a pointer chase in C:
+
+| Working set | One read after another | 8 at once | 32 at once | In order |
+|---|---|---|---|---|
+| 1 MB | 9 ns | | | |
+| 8 MB | 176 ns | 22 ns | 5 ns | 1.5 ns |
+| 128 MB | 194 ns | 26 ns | 8 ns | 2.7 ns |
+
+A line that another core had just written cost about 270 ns. So past the 1 MB of L2 there is in effect no cache, 4,096
+replicas never fit, and an entry cost some 70 misses. Misses that do not depend on each other are nearly free.
+
+## What we tried
+
+The machine was shared with builds and tests, and one build's cost moved by a third between runs. The comparisons that we
+trust put both variants in one cluster, on different nodes. Costs are µs of one node's CPU for an entry.
+
+| Change | Result | Kept |
+|---|---|---|
+| Read a frame's replicas ahead, each to its full depth | Loop 15.5 and 16.3, against 16.2 to 16.5 without | no |
+| The same, one depth at a time across the batch, each shard once a turn (`Prefetch`) | Loop 7.3 to 7.8, against 8.1 to 8.4, at 70,000/s; 8.9 to 9.1 against 9.8 to 10.0 at 50,000/s | yes |
+| The log writer encodes and indexes, and the loop only queues | With the two rows around it, the loop went from 15.6 to 11.0 at 40,000/s, in separate runs | yes |
+| Short messages are encoded once, on the loop (`Parcel`) | Encoding on the network threads fell from 4.8% of the profile to under 1%; the loop gained 1% | yes |
+| Positions as numbers in a ring (`RecentPositions`) | Late acks no longer ask the store, which was 2% of the profile | yes |
+| Tenants' hashes beside the table's slots | Tenant lookups fell from 4.5% of the profile to about 2% | yes |
+| Token reads on the network thread (commit `c6d49e5`) | Whole node 37.8 and 38.1, against 38.8 to 39.7. A read that missed memory would stall other connections. | no |
+| The parallel collector, whose write barrier has no fence | Loop 15.1 against 15.6, in separate runs | no |
+| Sockets on Netty's io_uring | The quick build's nodes never linked. We did not find why, and committed nothing. | no |
+
+**Wrong guess.** From the table above we expected reading ahead to halve the loop's cost. It gave 9%. The first form gave
+nothing, probably because a chain of dependent reads fills the processor's scheduler before the next chain starts.
+
+**Wrong guess.** We took the loop for the whole problem. Moving the store's work off it raised the rate at which it
+saturates, and left the total where it was: the same misses now happen on the log writer.
+
+## Threads that wait for a core
+
+With half of 32 cores idle, a node's threads still spent 1.3 seconds a second runnable and not running
+(`/proc/PID/task/*/schedstat`). The guest kernel puts a woken thread on its waker's core, and lets it go first. At 80,000
+small appends a second on 24 cores, one run each:
+
+| | Served | p50, ms | The loop waits for a core |
+|---|---|---|---|
+| Default | 77,227, the rest refused | 32 | 19% of the time |
+| Two network threads instead of four | 75,201, the rest refused | 48 | 17% |
+| Each loop pinned to a core of its own | 79,864 | 10.8 | 1% |
+| `SCHED_BATCH` for the process | 79,815 | 10.6 | 7% |
+
+We took `SCHED_BATCH`, which needs no privilege and no plan of the machine's cores.
+
+Data connections had also gone to whichever network thread was next, in turn with pulse connections and clients, and
+the busiest was at 56% while the mean was 31%. Peers now have threads of their own, and each keeps its thread.
+
+## Pauses
+
+G1 answered a pause goal of 10 ms by shrinking the young generation to 130 MB, and paused for 5 to 17 ms twice a second.
+But what survives is each replica's newest seal and the requests in flight, which is the same at any size. With 1 GB it
+paused every 2 s, for 18 to 31 ms while long-lived objects were still being copied, and mostly for 6 to 20 ms once those
+were tenured at the first collection. A kept seal was then cut from about a dozen objects to three.
+
+## One thread for everything
+
+At 2,000 appends a second the latency is a chain of about fourteen wake-ups and a sync. One run each (commit `48b0b4e`):
+
+| | p50 / p99, ms | CPU µs an append |
+|---|---|---|
+| A pause of 120 µs between flushes | 1.9 / 8.3 | 3,668 |
+| No pause | 1.7 / 2.8 | 3,712 |
+| No pause, and one thread for sockets and replicas | 1.3 / 4.9 | 2,127 |
+
+Neither reaches 1 ms. One thread would hold a node to one core, so only a node that has one core runs that way. We dropped
+pauses under 250 µs.

@@ -1,0 +1,35 @@
+# Admitting appends by their delay
+
+## The problem, and how we knew
+
+Offered twice its capacity, a cluster served appends at a p99 of 860 ms and was not normal 10 s after the load dropped.
+With signature checks ten times slower, the p99 then stayed at 3 to 7 s, at a load of only 5,000 a second.
+
+There were two causes.
+
+1. **The door counted bytes.** A node let in 10 MB of appends, some 300 ms of work. The queue served nobody, and it
+   multiplied what the collector had to copy: collection was 15 to 20% of an overloaded node's profile.
+2. **A node that fell behind paid for a signature on every entry.** It catches up shard by shard, so one flush's entries
+   reach it far apart in time, and it remembered only 4,096 checked seals: about a second's worth. We found this by
+   arithmetic, not in a profile, and fixed both causes together, so their shares are not known.
+
+## Options
+
+| Option | |
+|---|---|
+| A smaller fixed bound | Not built. The right size depends on the disk and the network, and a failover or a pause needs the long queue. |
+| Refuse by the wait for the loop | Not built. It sees neither a slow disk nor slow followers. |
+| Refuse by the quickest append of each 100 ms (`Throttle`) | Built. A burst leaves some appends quick, and so does one stuck shard; only overload slows them all. |
+
+The limit falls by a third for each period, from the third in a row, in which the quickest append took 13 ms longer than
+the quickest of the last 5 to 10 s. That memory lets a disk that has become slower for good set a new norm.
+
+Checked seals are now digests in a flat table, 131,072 of them in 4 MB on a large node.
+
+[Performance](../docs/performance.md#faults-and-overload) has the results.
+
+## What went wrong
+
+The first floor was 512 KB. A second's shortage of CPU while 300 shards moved then refused 437 to 783 appends at only
+10,000 a second, where a move must cause no error. Now the falling limit squeezes the tenants that hold the most, and
+others are let in up to 2 MiB in all. The price is a longer queue when the overload comes evenly from all tenants.
