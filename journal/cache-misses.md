@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-The one thread that owns a node's replicas spent 12 to 16 µs on an entry, for a few thousand instructions. The profile
+The one thread that owns a node's replicas spent 12 to 16 µs on an entry, for very little arithmetic. The profile
 was flat, and the time sat on first reads of fields. The virtual machine has no hardware counters, so we measured its
 memory with a pointer chase in C:
 
@@ -13,7 +13,7 @@ memory with a pointer chase in C:
 | 128 MB | 194 ns | 26 ns | 8 ns | 2.7 ns |
 
 A line that another core had just written cost about 270 ns. So past the 1 MB of L2 there is in effect no cache, 4,096
-replicas never fit, and an entry cost some 70 misses. Misses that do not depend on each other are nearly free.
+replicas never fit, and an entry took as long as some 70 misses. Misses that do not depend on each other are nearly free.
 
 ## What we tried
 

@@ -41,7 +41,7 @@ scenario_after_idleness() {
         print "at_us,op,tenant,stream,bytes"
         for (at = 0; at < 30; at -= log(1 - rand()) / rate) {
             if (at >= 10 && at < 25) at = 25
-            printf "%d,append,idle-%d,s%d,2048\n", at * 1e6, rand() * 4096, rand() * 100
+            printf "%d,append,%d,s%d,2048\n", at * 1e6, rand() * 4096, rand() * 100
         }
     }' >"$work/trace.csv"
     hawser bench --json --timeline --trace "$work/trace.csv" --warmup 0 >"$work/main.json"
