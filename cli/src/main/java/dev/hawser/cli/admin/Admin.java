@@ -10,6 +10,7 @@ import dev.hawser.directory.Access;
 import dev.hawser.directory.BearerKey;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.Credential;
+import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Order;
 import dev.hawser.directory.Outcome;
@@ -18,6 +19,7 @@ import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.DirectoryView;
 import dev.hawser.node.pki.Authority;
+import dev.hawser.node.pki.Lineage;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Id128;
 import java.io.IOException;
@@ -225,6 +227,16 @@ public final class Admin implements AutoCloseable {
         return profile.authorities().stream().map(Authority::of)
                 .filter(held -> held.epoch() == epoch && isPublished(held, topology())).findFirst()
                 .orElseGet(this::authority);
+    }
+
+    /** Returns the genesis, having traced a node's word for the authorities from it to the profile's own. */
+    Genesis requireGenuine(Topology topology) {
+        Genesis genesis = calls.genesis();
+        if (!genesis.cluster().equals(cluster()) || !Lineage.holds(genesis, topology.authorities(), authority())) {
+            throw CliException.failed("a node gave a genesis or an authority that cannot be traced to this cluster;"
+                    + " one of its nodes may be compromised");
+        }
+        return genesis;
     }
 
     /** As last seen. */

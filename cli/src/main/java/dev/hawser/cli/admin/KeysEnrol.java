@@ -28,6 +28,7 @@ public final class KeysEnrol extends AdminCommand {
     protected void run(Admin admin) {
         Topology topology = admin.directory().topology();
         NodeEntry entry = member(topology, node);
+        admin.requireGenuine(topology);
         Profile profile = admin.profile();
         // The node may be under any earlier authority, so for this one exchange all of them are trusted.
         Profile lenient = new Profile(profile.cluster(), profile.seeds(),

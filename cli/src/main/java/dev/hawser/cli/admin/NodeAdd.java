@@ -116,8 +116,8 @@ public final class NodeAdd extends AdminCommand {
             throws IOException, InterruptedException {
         Bundle bundle = new Bundle(folder);
         if (!awaitsItsOrder(bundle, admin, node)) {
-            Bundle.create(folder, admin.calls().genesis(), admin.directory().topology(), admin.authority(), node,
-                    Map.of());
+            Topology topology = admin.directory().topology();
+            Bundle.create(folder, admin.requireGenuine(topology), topology, admin.authority(), node, Map.of());
         }
         try {
             admin.awaitSpread(admin.order(List.of(new Change.AddNode(node))));

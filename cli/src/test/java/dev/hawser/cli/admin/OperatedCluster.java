@@ -1,9 +1,11 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.Main;
 import dev.hawser.cli.cluster.ClusterSpec;
@@ -13,6 +15,7 @@ import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.Node;
 import dev.hawser.node.NodeConfig;
 import dev.hawser.node.NodeThreads;
+import dev.hawser.node.Operations;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,8 +26,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Real nodes in the test's JVM, operated only through the command line. */
 final class OperatedCluster implements AutoCloseable {
@@ -65,6 +70,21 @@ final class OperatedCluster implements AutoCloseable {
         for (int node : nodes) {
             running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads));
         }
+    }
+
+    Node running(int node) {
+        return running.get(node);
+    }
+
+    /** Makes a node alter its answers to one operation. The product has no way to, so this reaches inside. */
+    @SuppressWarnings("unchecked")
+    void misreport(int node, String operation, UnaryOperator<byte[]> lie) {
+        Map<String, Operations.Handler> handlers = (Map<String, Operations.Handler>) assertDoesNotThrow(
+                () -> ReflectionSupport.tryToReadFieldValue(Operations.class.getDeclaredField("handlers"),
+                        running(node).operations()).get());
+        Operations.Handler honest = handlers.get(operation);
+        handlers.put(operation, (credential, call) -> new Reply.Result(
+                lie.apply(((Reply.Result) honest.call(credential, call)).body())));
     }
 
     void stop(int... nodes) {

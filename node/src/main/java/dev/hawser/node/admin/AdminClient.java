@@ -71,7 +71,12 @@ public final class AdminClient {
     }
 
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
-        return callEach(nodes, STATUS, bytes -> WireReader.whole(bytes, NodeStatus::read));
+        HawserClient brief = patientFor(nodes);
+        return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApply(bytes -> {
+            NodeStatus report = WireReader.whole(bytes, NodeStatus::read);
+            WireReader.require(report.node() == node, "it reports as another node");
+            return report;
+        }));
     }
 
     /** The directory version that each node has. */
@@ -82,8 +87,12 @@ public final class AdminClient {
     /** Runs an operation that takes no input on all the nodes at once. */
     public <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation,
             Function<byte[], T> decode) {
-        HawserClient brief = client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+        HawserClient brief = patientFor(nodes);
         return Answers.of(nodes, node -> brief.callAsync(node, operation, new byte[0]).thenApply(decode));
+    }
+
+    private HawserClient patientFor(Collection<Integer> nodes) {
+        return client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
     }
 
     /** The latest directory that any of its own members has. It needs no quorum. */
