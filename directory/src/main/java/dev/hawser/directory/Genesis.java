@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.log.Id128;
+import dev.hawser.wire.Formats;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -64,7 +65,8 @@ public final class Genesis {
     /** Throws {@link MalformedException} unless the bytes are an encoded genesis. */
     public static Genesis decode(byte[] bytes) {
         return WireReader.whole(bytes, in -> {
-            WireReader.require(in.u8() == FORMAT, "unknown genesis format");
+            int format = in.u8();
+            WireReader.require(format == FORMAT, "the genesis " + Formats.unreadable("" + format, FORMAT));
             return new Genesis(Topology.read(in), Id128.read(in));
         });
     }

@@ -71,6 +71,12 @@ class IndependentVerifierIT {
     }
 
     @Test
+    void theFirstReleasesReceiptsVerify() throws Exception {
+        String stored = "'" + Path.of("../compat/format-1").toRealPath() + "'";
+        assertEquals(4, verify(stored + "/ca.pem", stored + "/*.receipt").ok().out().lines().count());
+    }
+
+    @Test
     void aChangeToAnyFieldIsRefused() throws Exception {
         String receipt = Files.readString(dir.resolve("first.json"));
         String[][] edits = {{"receipt-1", "receipt-2"}, {"\"acme\"", "\"acmf\""}, {STREAM, "konto-u"},

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the replies to reads from committed entries. It may wait for the disk, so it never runs on the loop. */
 final class Pages {
     static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
-            "the token does not name a committed entry of this tenant in this cluster");
+            "the token does not name a committed entry of this tenant in this cluster, or is in a newer format");
     /** How many neighbours' entries one page of a feed passes over. */
     private static final int FEED_SCAN_ENTRIES = 50_000;
     private static final int SHORT_PAGE_EVENTS = 16;

@@ -108,8 +108,11 @@ public record Bundle(Path folder) {
         Genesis genesis;
         try {
             genesis = Genesis.decode(Files.readAllBytes(genesisFile()));
-        } catch (NoSuchFileException | MalformedException e) {
-            throw new IOException(genesisFile() + " is missing or damaged; copy it from another node's bundle", e);
+        } catch (NoSuchFileException e) {
+            throw new IOException(genesisFile() + " is missing; copy it from another node's bundle", e);
+        } catch (MalformedException e) {
+            throw new IOException(genesisFile() + " cannot be read: " + e.getMessage()
+                    + ". If it is damaged, copy it from another node's bundle", e);
         }
         if (!genesis.cluster().equals(cluster)) {
             throw new IOException(genesisFile() + " is the genesis of cluster " + genesis.cluster()

@@ -1,19 +1,21 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.wire.Formats;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An export on disk: a first line, then the head and the pages, each behind its length. */
 public final class ExportFile {
-    private static final byte[] FIRST_LINE = "hawser-export-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final String KIND = "hawser-export-";
+    private static final int FORMAT = 1;
+    private static final byte[] FIRST_LINE = (KIND + FORMAT + "\n").getBytes(StandardCharsets.US_ASCII);
     private static final int MAX_PART_BYTES = 16 << 20;
 
     private final InputStream in;
@@ -23,7 +25,10 @@ public final class ExportFile {
     /** Reads and verifies the head. */
     public ExportFile(InputStream in, TrustRoot root) throws IOException {
         this.in = in;
-        ProofException.require(Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE), "it is not an export");
+        String line = firstLine(in);
+        ProofException.require(line.matches(KIND + "[0-9][0-9\n]"), "it is not an export");
+        ProofException.require(line.equals(KIND + FORMAT + "\n"),
+                "the export " + Formats.unreadable(line.substring(KIND.length()).strip(), FORMAT));
         byte[] head = readPart(how -> new ProofException("its head is damaged: " + how));
         if (head == null) {
             throw new ProofException("the file ends inside its head");
@@ -32,12 +37,16 @@ public final class ExportFile {
         checkedBytes += Integer.BYTES + head.length;
     }
 
-    /** Whether a stream, which must support marks, holds an export. */
+    /** Whether a stream, which must support marks, holds an export of any format. */
     public static boolean startsAt(InputStream in) throws IOException {
         in.mark(FIRST_LINE.length);
-        boolean export = Arrays.equals(in.readNBytes(FIRST_LINE.length), FIRST_LINE);
+        boolean export = firstLine(in).startsWith(KIND);
         in.reset();
         return export;
+    }
+
+    private static String firstLine(InputStream in) throws IOException {
+        return new String(in.readNBytes(FIRST_LINE.length), StandardCharsets.US_ASCII);
     }
 
     public static void writeHead(OutputStream out, ExportHead head) throws IOException {

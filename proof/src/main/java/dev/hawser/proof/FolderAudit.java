@@ -87,7 +87,7 @@ public final class FolderAudit {
         try {
             return Genesis.decode(Files.readAllBytes(file));
         } catch (MalformedException e) {
-            throw new ProofException("its genesis file is damaged");
+            throw new ProofException("its genesis file cannot be read: " + e.getMessage());
         }
     }
 

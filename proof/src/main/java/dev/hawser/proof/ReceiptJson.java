@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
+import dev.hawser.wire.Formats;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -22,7 +23,8 @@ import java.util.function.Predicate;
  * allowed, so a receipt that verifies cannot show anything unproved.
  */
 public final class ReceiptJson {
-    private static final String FORMAT = "hawser-receipt-1";
+    private static final String KIND = "hawser-receipt-";
+    private static final int FORMAT = 1;
     private static final ObjectMapper JSON = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
@@ -30,7 +32,7 @@ public final class ReceiptJson {
 
     public static byte[] encode(Receipt receipt) {
         Event event = receipt.event();
-        ObjectNode json = JSON.createObjectNode().put("format", FORMAT).put("tenant", receipt.tenant())
+        ObjectNode json = JSON.createObjectNode().put("format", KIND + FORMAT).put("tenant", receipt.tenant())
                 .put("stream", receipt.stream()).put("version", receipt.version()).put("time_ms", receipt.timeMillis())
                 .put("id", event.id()).put("type", event.type()).put("json", event.json());
         if (Arrays.equals(event.text().getBytes(StandardCharsets.UTF_8), event.data())) {
@@ -47,7 +49,10 @@ public final class ReceiptJson {
     /** Throws {@link ProofException} unless the bytes have the form of a receipt. It does not verify them. */
     public static Receipt decode(byte[] bytes) {
         ObjectNode json = parse(bytes);
-        ProofException.require(FORMAT.equals(json.path("format").asText()), "it is not a receipt or an export");
+        String format = json.path("format").asText();
+        ProofException.require(format.matches(KIND + "[0-9]{1,9}"), "it is not a receipt or an export");
+        ProofException.require(format.equals(KIND + FORMAT),
+                "the receipt " + Formats.unreadable(format.substring(KIND.length()), FORMAT));
         json.remove("format");
         JsonNode isJson = take(json, "json", JsonNode::isBoolean, "true or false");
         byte[] data = json.has("data_base64")

@@ -48,16 +48,21 @@ final class OperatedCluster implements AutoCloseable {
     private final NodeThreads threads;
     private final Map<Integer, Node> running = new HashMap<>();
 
-    OperatedCluster(Path dir, int nodes, int shards, Map<String, String> settings) throws Exception {
+    /** For a cluster whose files exist. It starts nothing. */
+    OperatedCluster(Path dir, int nodes, int sparePort) {
         this.dir = dir;
+        this.sparePort = sparePort;
         profile = ClusterFounder.adminProfile(dir);
-        ClusterSpec spec = ClusterSpec.of(nodes, shards, Ports.freeBase(nodes + 1));
-        sparePort = spec.basePort() + nodes * Ports.PER_NODE;
+        threads = NodeThreads.shared(nodes);
+    }
+
+    OperatedCluster(Path dir, int nodes, int shards, Map<String, String> settings) throws Exception {
+        this(dir, nodes, Ports.freeBase(nodes + 1) + nodes * Ports.PER_NODE);
+        ClusterSpec spec = ClusterSpec.of(nodes, shards, sparePort - nodes * Ports.PER_NODE);
         Map<String, String> lines = new HashMap<>(settings);
         lines.put("memory", "32MiB");
         ClusterFounder.found(dir, IntStream.rangeClosed(1, nodes).mapToObj(spec::listening).toList(), shards,
                 spec.replicas(), spec.setsPerNode(), _ -> lines);
-        threads = NodeThreads.shared(nodes);
         start(IntStream.rangeClosed(1, nodes).toArray());
         awaitAtRest();
     }

@@ -4,6 +4,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.WholeFiles;
+import dev.hawser.wire.Formats;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,8 +39,7 @@ record Label(Identity identity, long fileBytes, long end, int records) {
         }
         int format = in.getInt();
         if (format != FORMAT) {
-            throw new IOException("the data folder " + disk + " is in format " + format + ", and this version of"
-                    + " Hawser reads format " + FORMAT + "; run the version that wrote it, or a newer one");
+            throw new IOException("the data folder " + disk + " " + Formats.unreadable("" + format, FORMAT));
         }
         Identity identity = new Identity(Hash.read(new WireReader(in)), in.getInt(), in.getLong());
         return new Label(identity, in.getLong(), in.getLong(), in.getInt());

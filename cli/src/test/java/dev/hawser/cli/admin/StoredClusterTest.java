@@ -1,0 +1,199 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.cli.Json;
+import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.storage.disk.Checksums;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What release 0.1.0 stored must open whole, and anything in a newer format must be refused. See compat/README.md. */
+class StoredClusterTest {
+    private static final Path STORED = Path.of("../compat/format-1");
+    private static final int[] NODES = {2, 3, 4};
+    /** The nodes' ports are fixed by the genesis. Whoever holds this one may use them, so two builds take turns. */
+    private static final int TURN_PORT = 30950;
+    private static final String NEWER = "is in format 2, and this version of Hawser reads format 1";
+
+    private record Append(String tenant, String stream, String id, String token, String data) {}
+
+    @TempDir
+    Path dir;
+    private ServerSocket turn;
+    private OperatedCluster cluster;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        assertEquals(0, new ProcessBuilder("tar", "-xzf", STORED.resolve("cluster-with-test-keys.tar.gz").toString(),
+                "-C", dir.toString()).start().waitFor());
+        turn = awaitTurn();
+        cluster = new OperatedCluster(dir.resolve("cluster"), NODES.length, 0);
+    }
+
+    private static ServerSocket awaitTurn() throws Exception {
+        for (Deadline deadline = new Deadline(Duration.ofMinutes(2));;) {
+            try {
+                return new ServerSocket(TURN_PORT, 1, InetAddress.getLoopbackAddress());
+            } catch (BindException busy) {
+                assertTrue(deadline.pause(), "port " + TURN_PORT + " stays in use");
+            }
+        }
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+        turn.close();
+    }
+
+    @Test
+    void itsFoldersAndProofsVerify() throws IOException {
+        for (int node : NODES) {
+            assertEquals(2109, verify("--data " + data(node)).path("events").asInt());
+        }
+        List<String> ids = List.of("founded", "rotated", "moved", "removed");
+        for (String id : ids) {
+            assertEquals(ids.indexOf(id) + 1,
+                    verify(STORED.resolve(id + ".receipt").toString()).path("version").asInt());
+        }
+        assertEquals(4, verify(STORED.resolve("globex.export").toString()).path("events").asInt());
+    }
+
+    @Test
+    void itServesItsTokensAndGoesOn() throws Exception {
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+
+        for (Append stored : appends()) {
+            String stream = stored.tenant + " " + stored.stream;
+            for (int node : NODES) {
+                String events = cluster.ok("read " + stream + " --raw --token " + stored.token + " --node " + node)
+                        .out();
+                assertTrue(events.contains(stored.data), events);
+            }
+            JsonNode repeat = append(cluster.profile, stored.data, stream + " --id " + stored.id).json();
+            assertTrue(repeat.path("duplicate").asBoolean(), repeat::toString);
+            assertEquals(stored.token, repeat.path("token").asText());
+        }
+        assertAllNumbersAt(NODES);
+        assertEquals(3, cluster.ok("read acme --position reader").out().lines().count());
+        assertEquals(1, append(cluster.dir.resolve("revoked.profile"), "{}", "acme account-7").exit());
+        assertEquals(5, append(cluster.dir.resolve("acme.profile"), "{}", "acme account-7 --expect 4").json()
+                .path("version").asInt());
+
+        cluster.ok("keys rotate --all");
+        cluster.ok("receipt acme account-7 5 --out " + dir.resolve("new.receipt"));
+        verify(dir.resolve("new.receipt").toString());
+    }
+
+    @Test
+    void aNewerIndexIsRebuiltAndANewerTokenRefused() throws Exception {
+        Path snapshot = data(2).resolve("snapshot");
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(snapshot));
+        int checkAt = bytes.limit() - Long.BYTES;
+        bytes.put(Long.BYTES, (byte) 127).putLong(checkAt, Checksums.crc(bytes, 0, checkAt));
+        Files.write(snapshot, bytes.array());
+
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+
+        assertFalse(Files.exists(snapshot) && Arrays.equals(bytes.array(), Files.readAllBytes(snapshot)));
+        assertAllNumbersAt(2);
+        byte[] token = Base64.getUrlDecoder().decode(appends().getFirst().token);
+        token[0] = 2;
+        cluster.refused("read acme account-7 --token " + Base64.getUrlEncoder().withoutPadding().encodeToString(token),
+                "newer format");
+    }
+
+    @Test
+    void aNewerDataFolderIsRefusedAndLeftAsItIs() throws IOException {
+        Path anchor = data(2).resolve("anchor");
+        ByteBuffer label = ByteBuffer.wrap(Files.readAllBytes(anchor));
+        label.putInt(8, 2).putInt(124, Checksums.crc(label, 0, 124));
+        Files.write(anchor, label.array());
+
+        assertWillNotStart(2, NEWER);
+        cluster.refused("verify --data " + data(2), NEWER);
+        assertEquals(label, ByteBuffer.wrap(Files.readAllBytes(anchor)));
+    }
+
+    @Test
+    void aNewerGenesisOrBundleIsRefused() throws IOException {
+        byte[] genesis = Files.readAllBytes(data(2).resolve("genesis"));
+        genesis[0] = 2;
+        Files.write(cluster.bundle(2).resolve("genesis"), genesis);
+        Files.write(data(2).resolve("genesis"), genesis);
+        assertWillNotStart(2, "the genesis " + NEWER);
+        cluster.refused("verify --data " + data(2), "the genesis " + NEWER);
+
+        for (String file : List.of("keys/current.key", "keys/trust", "node.conf")) {
+            Path path = cluster.bundle(3).resolve(file);
+            Files.writeString(path, "novelty = 1\n" + Files.readString(path));
+            assertWillNotStart(3, file + ", line 1: unknown setting \"novelty\"");
+        }
+    }
+
+    @Test
+    void aNewerReceiptOrExportIsRefused() throws IOException {
+        Path newer = dir.resolve("newer");
+        ObjectNode receipt = (ObjectNode) Json.MAPPER.readTree(STORED.resolve("founded.receipt").toFile());
+        Files.writeString(newer, receipt.put("format", "hawser-receipt-2").toString());
+        cluster.refused("verify " + newer, "the receipt " + NEWER);
+
+        byte[] export = Files.readAllBytes(STORED.resolve("globex.export"));
+        export["hawser-export-".length()] = '2';
+        Files.write(newer, export);
+        cluster.refused("verify " + newer, "the export " + NEWER);
+    }
+
+    private Path data(int node) {
+        return cluster.bundle(node).resolve("data");
+    }
+
+    private static List<Append> appends() throws IOException {
+        return Files.readAllLines(STORED.resolve("appends.tsv")).stream().map(line -> line.split("\t"))
+                .map(row -> new Append(row[0], row[1], row[2], row[3], row[4])).toList();
+    }
+
+    private Ran append(Path profile, String data, String arguments) {
+        return cluster.run(profile, data.getBytes(StandardCharsets.UTF_8), "append --json " + arguments);
+    }
+
+    private JsonNode verify(String subject) throws IOException {
+        return cluster.ok("verify --json --trust " + STORED.resolve("ca.pem") + " " + subject).json();
+    }
+
+    private void assertAllNumbersAt(int... nodes) {
+        String numbers = IntStream.range(0, 2100).mapToObj(Integer::toString).collect(Collectors.joining());
+        for (int node : nodes) {
+            assertEquals(numbers, cluster.ok("read bulk numbers --raw --node " + node).out());
+        }
+    }
+
+    private void assertWillNotStart(int node, String saying) {
+        String message = assertThrows(IOException.class, () -> cluster.start(node)).getMessage();
+        assertTrue(message.contains(saying), message);
+    }
+}
