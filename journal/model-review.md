@@ -37,11 +37,8 @@ successors, still pass years later.
 - **Only a member's reports are rationed** (1,024 a second from each peer, added after this review). Its other messages
   are bounded by the link alone.
 - **A follower's uncommitted tail is unbounded**, [on purpose](raft-without-trusted-numbers.md). A hostile leader can grow it.
-- **A client believes a routing table's version.** One lying node can hide the others from it until it restarts.
-- **A replica that loses its seat draws a new nonce**, which `node vouch` does not name, so it needs a restart first.
 - **A leader can cut the same entries into different runs** for different followers. One whose run ends inside a later
   leader's run refuses it as a conflict.
-- **HTTPS handshakes have no rate limit**, unlike the other two ports, and share threads with peers' frames.
 
 ## Checked, and found sound
 
@@ -57,3 +54,33 @@ successors, still pass years later.
 | TLS | Resumed sessions are checked again, only a CA may issue, and the key floor is checked at the link, the gate and the loop. |
 | Netty with reads paused | It reads on until one message is complete, so one frame for each link is the overshoot. |
 | Files | The folder is synced after each create and rename, a start syncs what a killed process left, and a failed sync is never retried. |
+
+## A second pass, after the work on speed
+
+Another model that had written none of the code read the concurrent parts, which the simulator cannot see, and then listed
+every field from the codecs for the [trust boundary](../docs/trust-boundary.md). This too is a reading, not a proof.
+
+All three bugs were in one place that the table had left out: what a node tells the operator's commands, which then sign
+with the authority's key. `LyingNodeTest` failed on each before its fix.
+
+| One node could | Because | Fix |
+|---|---|---|
+| make a new node trust its own certificate authority for good, and so speak to it as any peer | `node add` copied the authorities, and the genesis, from that node's answer | `Lineage` traces them from the cluster's id to the profile's own authority |
+| get its keys signed under another node's id | the id came from its entry in the list of nodes | ids must match their places |
+| have `node vouch --accept-loss` applied to another node | the node and boot came from its status | a status must name the node that was asked |
+
+The rest of that answer is still one node's word. Replaying the signed deltas in the command would prove it, but they
+hold tenants' names, which a node withholds until its directory is current, and `keys enrol` must work before then.
+
+| Found sound | Why it holds |
+|---|---|
+| Writes applied off the loop | One lock orders them. A commit overtakes only other shards' changes, and is harmless if repeated. The loop publishes a commit after queueing it, and a lookup applies the queue that far. A ticket is reported only after the address that follows its last write is synced. |
+| Lookups made ahead | The commit is read before the lookups. They are reused only if it has not moved, or if it is not before this term's first append and the stream has had none since. Event ids are keyed by stream. |
+| Remembered seals | The digest covers the root, the signature and the whole enrolment. Retirement is judged outside the cache. |
+| The ring of positions | It grows before it would overwrite an uncommitted entry, and shrinks only when those fill a quarter. |
+| The gate's memory of shared shards | It is keyed by the directory's version, which is published after the effects. |
+| Hand-over, the throttle, moving a lane between threads | None can do more than lose, delay or refuse a message, which the protocol allows. |
+
+A cap on a follower's uncommitted tail was considered again and left out. With two members down, a third that is behind on
+an older term gets no checkpoint, so it must hold its whole backlog. A bound from the term's proof is no use, since a hostile
+candidate seals its own last position. The real fix is to keep the tail's metadata on disk.

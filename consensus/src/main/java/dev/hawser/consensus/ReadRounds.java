@@ -46,7 +46,7 @@ final class ReadRounds {
     void flush() {
         if (!unasked.isEmpty()) {
             // Ids are random, so that no answer to an earlier question can pass for this one's.
-            Round round = new Round((replica.host.random() >>> 3) + 1, replica.host.now(), new HashMap<>(),
+            Round round = new Round(Message.Probe.idFrom(replica.host.random()), replica.host.now(), new HashMap<>(),
                     List.copyOf(unasked));
             unasked.clear();
             round.answers.put(replica.host.self(), ownAnswer());

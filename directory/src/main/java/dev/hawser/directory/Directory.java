@@ -229,12 +229,6 @@ public final class Directory implements Membership {
         return peers;
     }
 
-    /** Null if the node is unknown or removed. */
-    public @Nullable String peerAddress(int node) {
-        Topology now = topology();
-        return now.hasNode(node) && !now.node(node).removed() ? now.node(node).spec().peer() : null;
-    }
-
     /** The newest key ordered for the node, which it should take up if it is newer than the one in use. */
     public @Nullable IssuedKey issuedKey(int node) {
         Topology now = topology();

@@ -111,7 +111,7 @@ final class CatchUp {
             for (int i = 0; i < batches.size(); i++) {
                 deliver(loads.get(i), batches.get(i));
             }
-            long id = (loop.platform.random().nextLong() >>> 3) + 1;
+            long id = Message.Probe.idFrom(loop.platform.random().nextLong());
             lane.probes.put(id, loop.now());
             flusher.send(node, new Message.Probe(loads.getFirst().shard, id));
         });

@@ -57,7 +57,12 @@ public sealed interface Message {
                 ForShard {}
 
     /** Asks for an ack now, because a read is waiting. */
-    record Probe(int shard, long id) implements ForShard {}
+    record Probe(int shard, long id) implements ForShard {
+        /** An id that the wire can carry, and never the 0 that means no echo. */
+        public static long idFrom(long random) {
+            return (random >>> 3) + 1;
+        }
+    }
 
     /**
      * Asks for a pre-vote or a vote.
