@@ -74,4 +74,7 @@ public interface Host {
      * of shards do not do so together and hold up appends.
      */
     boolean mayStartChore();
+
+    /** The same for copying a healthy shard to new members, which costs far more, and so is rarer the busier the node. */
+    boolean mayStartCopy();
 }

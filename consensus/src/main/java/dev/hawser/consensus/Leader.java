@@ -243,14 +243,20 @@ final class Leader implements Role {
             reviewLater = true;
         }
         if (reviewLater && mayStep()) {
-            reviewLater = !planner().next().equals(chain.roster());
-            if (reviewLater && host.mayStartChore()) {
+            Roster next = planner().next();
+            reviewLater = !next.equals(chain.roster());
+            if (reviewLater && (startsUnhurriedCopy(next) ? host.mayStartCopy() : host.mayStartChore())) {
                 reviewRoster();
             }
         }
         considerHandOver();
         reportSettled();
         return successor != 0;
+    }
+
+    private boolean startsUnhurriedCopy(Roster next) {
+        return next.members().size() > chain.roster().members().size()
+                && replica.quorum().isEveryone(host.peers()::healthy);
     }
 
     private boolean isMoving() {

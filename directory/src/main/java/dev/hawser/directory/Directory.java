@@ -86,6 +86,11 @@ public final class Directory implements Membership {
         return new Applied(null, true, changed);
     }
 
+    /** Whether the delta follows this copy exactly, and its proof holds. */
+    public boolean isNext(Delta delta) {
+        return check(delta.entries(), delta.checkpoint()) == null;
+    }
+
     private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
         Position last = position;
         for (Entry entry : entries) {

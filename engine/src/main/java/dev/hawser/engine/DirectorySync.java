@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class DirectorySync {
     private static final int REPLY_BYTES = 1 << 20;
     private static final int REPLY_DELTAS = 256;
+    /** Every peer may send a copy of a delta up to this size. Larger ones are pulled from one. */
+    private static final int PUSH_BYTES = 2048;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -55,6 +57,9 @@ final class DirectorySync {
 
     @Nullable
     Rejection accept(List<Delta> deltas) {
+        if (deltas.size() == 1) {
+            passOn(deltas.getFirst());
+        }
         long before = loop.directory.version();
         Set<Integer> changed = new HashSet<>();
         Rejection rejection = null;
@@ -75,6 +80,17 @@ final class DirectorySync {
             liveness.peers(_ -> true).forEach(peer -> flusher.send(peer, new Message.Pull(loop.directory.version())));
         }
         return rejection;
+    }
+
+    /** A small order, such as a removal, can take long to apply. Sent on first, it is applied everywhere at once. */
+    private void passOn(Delta delta) {
+        if (weight(delta) <= PUSH_BYTES && loop.directory.isNext(delta)) {
+            liveness.peers(_ -> true).forEach(peer -> flusher.sendNow(peer, new Message.Deltas(List.of(delta))));
+        }
+    }
+
+    private static long weight(Delta delta) {
+        return delta.entries().stream().mapToLong(entry -> entry.body().weight()).sum();
     }
 
     void onPull(int from, long after) {
@@ -98,7 +114,7 @@ final class DirectorySync {
                 break;
             }
             deltas.add(delta);
-            bytes += delta.entries().stream().mapToLong(entry -> entry.body().weight()).sum();
+            bytes += weight(delta);
         }
         return deltas;
     }

@@ -67,7 +67,7 @@ public final class Engine {
         pacer = new Pacer(settings, loop.now());
         Repairs repairs = new Repairs(loop, flusher);
         catchUp = new CatchUp(loop, flusher, repairs);
-        shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp), repairs);
+        shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp, pacer), repairs);
         door = new FrontDoor(loop, shards);
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
         desk = new DirectoryDesk(loop, flusher, shards, sync);
@@ -152,7 +152,7 @@ public final class Engine {
         boolean restless = shards.tick();
         tickAt = loop.now() + failure / (restless ? 60 : 12);
         loop.runDeferred();
-        door.tick();
+        door.tick(flusher.diskStillNanos() > failure / 6);
         sync.tick();
         desk.tick();
         pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());

@@ -120,6 +120,12 @@ final class Flusher {
         return outgoing.getLast();
     }
 
+    /** Does not wait for the flush, and takes along what is waiting for that node. */
+    void sendNow(int node, Message message) {
+        send(node, message);
+        transmit(outgoing(node));
+    }
+
     private void transmit(Outgoing to) {
         to.hadRoom = false;
         if (!to.messages.isEmpty()) {

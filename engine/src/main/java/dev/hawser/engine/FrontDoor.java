@@ -27,6 +27,8 @@ final class FrontDoor {
             "the credential does not allow this on that tenant, or there is no such tenant");
     private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
             "this node has too much in flight; slow down and retry");
+    private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node's disk has stopped; ask another member");
     private static final int MAX_READS = 32_768;
     private static final int MAX_DOUBTS = 1024;
 
@@ -37,6 +39,8 @@ final class FrontDoor {
     private final Admission appending;
     private final Admission reading = new Admission(MAX_READS, MAX_READS);
     private final AtomicInteger doubts = new AtomicInteger();
+    /** Whether the disk has lately finished nothing, which overload alone does not cause. */
+    private volatile boolean diskStill;
     /** Why this node cannot trust its directory copy yet, or null once it can. */
     private volatile @Nullable String notCurrent = "this node has just started";
 
@@ -48,7 +52,8 @@ final class FrontDoor {
         appending = new Admission(shards.throttle.limit(loop.now(), 0), 2L * Limits.APPEND_BYTES);
     }
 
-    void tick() {
+    void tick(boolean diskStill) {
+        this.diskStill = diskStill;
         appending.limitTo(shards.throttle.limit(loop.now(), appending.used()));
         reviewCurrency();
     }
@@ -175,12 +180,17 @@ final class FrontDoor {
         if (elsewhere != null) {
             return elsewhere;
         }
+        boolean full = loop.store.backlogBytes() > loop.settings.queueBytes();
+        if (full && diskStill) {
+            // Not "overloaded", which clients do not retry: this node is about to lose its shards, or has.
+            return DISK_STUCK;
+        }
         long bytes = 0;
         for (Event event : append.events()) {
             bytes += 256 + event.data().length;
         }
         long cost = bytes;
-        if (loop.store.backlogBytes() > loop.settings.queueBytes() || !appending.enter(tenant.id(), cost)) {
+        if (full || !appending.enter(tenant.id(), cost)) {
             return OVERLOADED;
         }
         Draft draft = new Draft(tenant.id(), tenant.name(), append.stream(), Id128.random(loop.platform.random()),

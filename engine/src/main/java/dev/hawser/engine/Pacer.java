@@ -24,9 +24,14 @@ final class Pacer {
             rate += ((entries - entriesThen) * 1e9 / (now - then) - rate) / 2;
             entriesThen = entries;
             then = now;
-            long nanos = (long) (settings.maxGatherMicros() * 1000 * Math.min(1, rate / settings.busyRate()));
+            long nanos = (long) (settings.maxGatherMicros() * 1000 * load());
             gatherNanos = nanos < MIN_GATHER_NANOS ? 0 : nanos;
         }
+    }
+
+    /** From 0 when idle, to 1 at the rate that has the longest pause. */
+    double load() {
+        return Math.min(1, rate / settings.busyRate());
     }
 
     long gatherNanos() {

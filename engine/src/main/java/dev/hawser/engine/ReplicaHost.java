@@ -32,9 +32,13 @@ final class ReplicaHost implements Host, Peers {
     private final CatchUp catchUp;
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
+    private final Pacer pacer;
     private long nextChoreAt;
+    private long nextCopyAt;
 
-    ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp) {
+    ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp, Pacer pacer) {
+        this.pacer = pacer;
+        nextCopyAt = loop.now();
         this.loop = loop;
         this.flusher = flusher;
         this.liveness = liveness;
@@ -160,6 +164,15 @@ final class ReplicaHost implements Host, Peers {
             nextChoreAt = loop.now() - waited + CHORE_NANOS;
         }
         return waited >= 0;
+    }
+
+    @Override
+    public boolean mayStartCopy() {
+        if (loop.now() - nextCopyAt < 0 || !mayStartChore()) {
+            return false;
+        }
+        nextCopyAt = loop.now() + (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
+        return true;
     }
 
     @Override

@@ -100,6 +100,20 @@ class LivenessFaultsTest {
     }
 
     @Test
+    void aNodeWhoseHungDiskHasFilledItsQueueSendsClientsElsewhere() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.a.stallDisk(true);
+            s.ask(s.a, s.newAppend());
+            s.run(200 * MILLI);
+            Reply reply;
+            do {
+                reply = s.ask(s.a, s.newAppend(Request.Append.ANY_VERSION, 200_000));
+            } while (reply instanceof Reply.Appended);
+            assertTrue(assertRefused(reply, ErrorCode.UNAVAILABLE).message().contains("disk has stopped"));
+        });
+    }
+
+    @Test
     void row23ABriefStallCausesNoElection() {
         Stage.play(5, 10, s -> {
             s.run(10 * SECOND);

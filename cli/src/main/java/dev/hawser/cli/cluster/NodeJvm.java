@@ -22,6 +22,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     private static final long MOST_HEAP_MIB_PER_NODE = 4096;
     /** How many nodes one core can carry through an election or a rotation within the default failure timeout. */
     private static final int NODES_PER_CORE = 16;
+    /** So few can each pace their flushes by the cores that their process sees, which is twice a fair share. */
+    private static final int FEW_NODES = 8;
     /** How many processes one core can carry pulses for at the default pace. Each wakes to a cold cache. */
     private static final int PROCESSES_PER_CORE = 2;
 
@@ -30,9 +32,9 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                 Runtime.getRuntime().availableProcessors(), nodes, Math.min(nodes, nodesPerProcess));
     }
 
-    /** Configuration lines for nodes that have a small part of a core each, and so answer late when all are busy. */
+    /** Configuration lines for nodes that have a small part of the machine each, and so answer late when all are busy. */
     Map<String, String> settings() {
-        if (nodes <= Math.max(NODES_PER_CORE, 2 * cores)) {
+        if (nodes <= FEW_NODES) {
             return Map.of();
         }
         int patience = crowded()
@@ -75,6 +77,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                 "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders", "-XX:-UsePerfData",
                 "-Dio.netty.jfr.enabled=false", "-Dio.netty.leakDetection.level=disabled", "-Xlog:aot*=off,cds*=off",
                 "-XX:+ExitOnOutOfMemoryError",
+                // Compile rare branches too: the first failover or move would otherwise discard the hot path's code.
+                "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0",
                 "-Xmx" + heapMib() + "m",
                 "-XX:ActiveProcessorCount=" + coresPerProcess()));
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
