@@ -105,11 +105,12 @@ class LivenessFaultsTest {
             s.a.stallDisk(true);
             s.ask(s.a, s.newAppend());
             s.run(200 * MILLI);
-            Reply reply;
-            do {
-                reply = s.ask(s.a, s.newAppend(Request.Append.ANY_VERSION, 200_000));
-            } while (reply instanceof Reply.Appended);
-            assertTrue(assertRefused(reply, ErrorCode.UNAVAILABLE).message().contains("disk has stopped"));
+            for (int i = 0; i < 40 && !s.a.boot().engine().backlogged(); i++) {
+                s.send(s.a, s.newAppend(Request.Append.ANY_VERSION, 200_000));
+                s.run(5 * MILLI);
+            }
+            assertTrue(assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message()
+                    .contains("disk has stopped"));
         });
     }
 
@@ -187,6 +188,7 @@ class LivenessFaultsTest {
         Stage.play(s -> {
             s.isolate(s.a, s.b);
             assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);
+            s.within(10 * MILLI, "B hears that A has resigned", () -> !s.replica(s.b).isLed());
             for (Machine node : List.of(s.a, s.b)) {
                 assertTrue(assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message()
                         .contains("no majority"));

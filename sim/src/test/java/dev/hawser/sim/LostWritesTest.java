@@ -100,8 +100,8 @@ class LostWritesTest {
             Position before = s.last(s.a);
             Stage.Dam firstTime = s.dam(Message.Append.class, s.c, s.d, s.e);
             // Too much for one catch-up message, so the first carries nothing of the new term.
-            for (int i = 0; i < 3; i++) {
-                s.send(s.a, s.newAppend(Request.Append.ANY_VERSION, 200_000));
+            for (int bytes : List.of(400_000, 900_000)) {
+                s.send(s.a, s.newAppend(Request.Append.ANY_VERSION, bytes));
                 s.run(200 * MILLI);
             }
             s.dam((_, _, message) -> message instanceof Message.Append append && append.shard() == 0
