@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** The cluster before its first record. Its hash is the cluster's id, which every signature covers. */
 public final class Genesis {
     public static final int DEFAULT_REPLICAS = 5;
-    public static final int DEFAULT_SETS_PER_NODE = 2;
+    public static final int DEFAULT_SETS_PER_NODE = 1;
     public static final int MAX_SETS_PER_NODE = 64;
     public static final int MAX_SHARDS = 1 << 16;
     private static final int FORMAT = 1;

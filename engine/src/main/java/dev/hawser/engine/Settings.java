@@ -24,15 +24,15 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     /** Sizes the queues and the flush pacing for a node's share of the machine. */
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
         long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
-        // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
-        long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
         if (cores >= 2) {
+            // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
+            long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
             return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, busyRate, false);
         }
-        // A node with part of a core can afford that many fewer.
+        // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES),
-                gatherMicros, busyRate, true);
+                gatherMicros, (long) (500 * cores) + 1, true);
     }
 
     public long pulseMillis() {

@@ -23,7 +23,7 @@ final class FoundingOptions {
     @Option(names = "--replicas", paramLabel = "N", order = 900, description = "Members of each shard (default: 5).")
     int replicas = Genesis.DEFAULT_REPLICAS;
 
-    @Option(names = "--sets-per-node", paramLabel = "N", order = 901, description = "Replica sets that each node is in. Fewer batch better; more spread a failure (default: 2).")
+    @Option(names = "--sets-per-node", paramLabel = "N", order = 901, description = "Replica sets that each node is in. Fewer batch better; more spread a failure (default: 1).")
     int setsPerNode = Genesis.DEFAULT_SETS_PER_NODE;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", order = 902, description = "A line for every node's configuration, such as repair-grace=30s.")

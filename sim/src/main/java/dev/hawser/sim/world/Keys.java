@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** The cluster's authorities, and every key that they have enrolled. */
 public final class Keys {
+    /** More than the default, so that replica sets overlap even in a small cluster. */
+    private static final int SETS_PER_NODE = 2;
+
     /** Deriving a key costs more than a short simulation's signatures, so each thread keeps its own, in one order. */
     private static final ThreadLocal<List<SigningKey>> POOL = ThreadLocal.withInitial(ArrayList::new);
 
@@ -32,7 +35,7 @@ public final class Keys {
         authorities.add(fresh());
         adminKey = admin.text(0);
         genesis = Genesis.create(IntStream.rangeClosed(1, shape.nodes()).mapToObj(Keys::spec).toList(), shape.shards(),
-                shape.replicas(), Genesis.DEFAULT_SETS_PER_NODE,
+                shape.replicas(), SETS_PER_NODE,
                 AuthorityKey.first(authorities.getFirst().publicKey(), new byte[0]), admin.hash());
     }
 
