@@ -153,6 +153,19 @@ class RoutingTest extends ClientFixture {
         assertFails(ErrorCode.UNAVAILABLE, () -> client.atNode(1).read("t", "s", options));
     }
 
+    /** An even share would be 50. */
+    @Test
+    void aNodeThatSitsOnAReadGetsFewMore() throws InterruptedException {
+        hurried();
+        cluster.script = (node, request) -> node == 1 && request instanceof Request.Read ? MockCluster.SILENCE : null;
+        for (int i = 0; i < 150; i++) {
+            int before = Collections.frequency(cluster.got(Request.Read.class), 1);
+            CompletableFuture<Reply.Page> read = client.readAsync("t", "s", ReadOptions.forward());
+            await(() -> read.isDone() || Collections.frequency(cluster.got(Request.Read.class), 1) > before);
+        }
+        assertTrue(Collections.frequency(cluster.got(Request.Read.class), 1) < 25);
+    }
+
     @Test
     void refusesANodeWhoseKeyIsRetired() {
         client.append("t", "s", event("a"));

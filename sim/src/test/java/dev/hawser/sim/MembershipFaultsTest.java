@@ -371,6 +371,17 @@ class MembershipFaultsTest {
     }
 
     @Test
+    void aRemovalSpreadsWithoutBeingAskedFor() {
+        Stage.play(7, 1, s -> {
+            s.dam((_, _, message) -> message instanceof Message.Pull);
+            Machine removed = s.nodes.stream().filter(node -> !node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
+            s.operator.order(Change.RemoveNode.byForce(removed.node));
+            s.within(200 * MILLI, "every node has applied it", () -> s.allBut(removed).stream()
+                    .allMatch(node -> node.boot().engine().directory().topology().node(removed.node).removed()));
+        });
+    }
+
+    @Test
     void aNodeThatStaysAwayIsReplaced() {
         Stage.play(new Shape(6, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
             Reply.Appended x = s.commit();
