@@ -15,6 +15,8 @@ final class PeerState {
     volatile @Nullable Link data;
     @Nullable
     Link pulse;
+    /** Whether that link has brought a pulse. The first takes a round trip, as a step of the handshake does. */
+    boolean pulsing;
 
     /** Where to dial, if this node wants the links; otherwise they last while the peer wants them. */
     @Nullable
@@ -54,6 +56,7 @@ final class PeerState {
             data = link;
         } else {
             pulse = link;
+            pulsing = false;
         }
         missingTicks = 0;
         silentTicks = 0;

@@ -39,6 +39,7 @@ final class Pulses {
         long serial = in.number();
         long frames = in.number();
         state.silentTicks = 0;
+        state.pulsing |= link.equals(state.pulse);
         Link data = state.data;
         if (data != null) {
             state.framesOwed = data.serial == serial && frames > data.framesReceived();
@@ -58,7 +59,7 @@ final class Pulses {
         state.unwantedTicks = state.address != null || state.wantedByPeer ? 0 : state.unwantedTicks + 1;
         int limit = settings.ticks(settings.silenceMillis());
         int handshake = settings.ticks(Sockets.HANDSHAKE_MILLIS);
-        if (state.silentTicks > (state.pulse == null ? limit + handshake : limit)
+        if (state.silentTicks > (state.pulsing ? limit : limit + handshake)
                 || state.unwantedTicks > limit + handshake) {
             sever.accept(state);
         } else if (data != null) {

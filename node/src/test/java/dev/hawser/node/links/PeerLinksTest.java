@@ -176,7 +176,7 @@ class PeerLinksTest {
     void aHalfOpenLaneIsReplaced(int lane) throws IOException {
         LinkedNode one = keep(new LinkedNode(cluster.bundles().get(0), LoopbackPorts.next(), List.of(), 500));
         LinkedNode two = keep(new LinkedNode(cluster.bundles().get(1), LoopbackPorts.next(), List.of(), 500));
-        SwallowingProxy proxy = keep(new SwallowingProxy(two.address));
+        SwallowingProxy proxy = keep(new SwallowingProxy(two.address, 0));
         one.links.connect(Map.of(2, proxy.address));
         awaitPulses(2, one, two);
         proxy.swallow(lane);
@@ -186,6 +186,14 @@ class PeerLinksTest {
             two.send(one, "after");
             return one.frames.contains("2:after");
         });
+    }
+
+    @Test
+    void aLinkIsMadeWhenItsFirstPulseTakesLongerThanTheSilenceAllowed() throws IOException {
+        LinkedNode one = start(1);
+        LinkedNode two = keep(new LinkedNode(cluster.bundles().get(1), LoopbackPorts.next(), List.of(), 100));
+        one.links.connect(Map.of(2, keep(new SwallowingProxy(two.address, 300)).address));
+        awaitPulses(2, two);
     }
 
     @Test

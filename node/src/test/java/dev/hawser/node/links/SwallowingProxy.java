@@ -5,10 +5,15 @@ import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** Passes connections on, and can make one of them half-open: its bytes vanish, and neither end sees a close. */
 final class SwallowingProxy implements AutoCloseable {
@@ -17,8 +22,10 @@ final class SwallowingProxy implements AutoCloseable {
     private final ServerSocket server = new ServerSocket();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final Set<Integer> swallowed = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService delivery = Executors.newSingleThreadScheduledExecutor();
 
-    SwallowingProxy(String target) throws IOException {
+    /** The target hears everything {@code lateMillis} late. */
+    SwallowingProxy(String target, long lateMillis) throws IOException {
         server.bind(Addresses.resolve(address));
         run(() -> {
             for (int number = 0; !server.isClosed(); number++) {
@@ -26,8 +33,8 @@ final class SwallowingProxy implements AutoCloseable {
                 Socket far = new Socket();
                 sockets.addAll(List.of(near, far));
                 far.connect(Addresses.resolve(target));
-                pipe(number, near, far);
-                pipe(number, far, near);
+                pipe(number, near, far, lateMillis);
+                pipe(number, far, near, 0);
             }
         });
     }
@@ -37,16 +44,17 @@ final class SwallowingProxy implements AutoCloseable {
         swallowed.add(connection);
     }
 
-    private void pipe(int number, Socket from, Socket to) {
+    private void pipe(int number, Socket from, Socket to, long lateMillis) {
         run(() -> {
             byte[] buffer = new byte[8192];
             for (int read; (read = from.getInputStream().read(buffer)) > 0;) {
                 if (!swallowed.contains(number)) {
-                    to.getOutputStream().write(buffer, 0, read);
+                    byte[] bytes = Arrays.copyOf(buffer, read);
+                    after(lateMillis, () -> to.getOutputStream().write(bytes));
                 }
             }
             if (!swallowed.contains(number)) {
-                to.close();
+                after(lateMillis, to::close);
             }
         });
     }
@@ -55,19 +63,26 @@ final class SwallowingProxy implements AutoCloseable {
         void run() throws IOException;
     }
 
+    private void after(long millis, Task task) {
+        delivery.schedule(() -> untilClosed(task), millis, TimeUnit.MILLISECONDS);
+    }
+
     private static void run(Task task) {
-        Thread.startVirtualThread(() -> {
-            try {
-                task.run();
-            } catch (IOException socketClosed) {
-                // That is how each task ends.
-            }
-        });
+        Thread.startVirtualThread(() -> untilClosed(task));
+    }
+
+    private static void untilClosed(Task task) {
+        try {
+            task.run();
+        } catch (IOException | RejectedExecutionException closed) {
+            // That is how each task ends.
+        }
     }
 
     @Override
     public void close() throws IOException {
         server.close();
+        delivery.shutdownNow();
         for (Socket socket : sockets) {
             socket.close();
         }
