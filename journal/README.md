@@ -9,6 +9,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Admitting appends by their delay](overload.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Bugs found by torture](bugs-found-by-torture.md)
+- [Getting data out in bulk](bulk-reads.md)
 - [Client routing and retries](client-routing-and-retries.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
 - [Elections under overload](election-storms.md)
@@ -20,6 +21,9 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [The loop waits for memory](cache-misses.md)
 - [A review by a model that did not write the code](model-review.md)
 - [A new user's trial](new-user-trial.md)
+- [Mending an index file](index-parity.md)
+- [Storing a seal once](shared-seals.md)
+- [Taking the store off the loop](store-off-the-loop.md)
 - [Tuning the peers](peers.md)
 - [Placement in a few replica sets](placement.md)
 - [What we took from prior art and the first measurements](prior-art-and-measurements.md)

@@ -83,5 +83,4 @@ so a tuned one would lose by less.
 
 - One ack for a whole flush, naming its Merkle root, in place of one for each shard.
 - Several loops on a node, each with its share of the shards.
-- Storing a flush's seal once. It is 320 of the 2,760 bytes that an entry costs on each disk.
 - Pacing flushes by the receivers' backlog. With signature checks ten times slower, latency stayed at seconds after a burst.
