@@ -24,4 +24,4 @@ run, whose flushes may have been of another size.
 
 It costs one more read, close by, for a run that is not in memory. Reading an entry does not touch the seal. Runs that
 arrive by catch-up come shard by shard and share nothing, and at low rates padding dominates: at 750 appends a second an
-entry took about 4,100 bytes.
+entry took about 4,200 bytes.

@@ -39,10 +39,10 @@ are now written 8,192 rows at a time, and while the log is busy each indexed row
 ahead only while groups are usually small. A node now writes 5% more bytes than it keeps.
 
 That did not make a two-minute run at 30,000 a second hold the limit ([performance](../docs/performance.md)). In it, the
-disk's mean write time stayed at 0.1 to 0.4 ms in every ten seconds, merges included, and after the first half minute the
+disk's mean write time stayed at 0.1 to 0.4 ms in every ten seconds, merges included, and after the warm-up the
 longest pause of one node's JVM was 31 ms. The virtual machine waited 52 s in all for its host's cores. In the calm last
-quarter the p99 of each second was 8 to 16 ms. One spike of 227 ms was near a merge, and two other merges passed with
-under 60 ms, so merges are not cleared. Pacing was not measured alone.
+quarter the p99 of each second was 8 to 16 ms. But spikes of 227 and 289 ms came within seconds of two of the three
+merges, so merges are not cleared. Pacing was not measured alone.
 
-The writer's CPU for a sync is nearly all in the kernel. With `fio`, 96 KB writes over existing blocks took a third less
+The writer's CPU for a sync is nearly all in the kernel. With `fio`, 96 KB writes over existing blocks took 30% less
 time than into a sparse file, but preparing the blocks doubles the bytes; `O_DSYNC` and `fallocate` gained nothing.
