@@ -10,6 +10,7 @@ and committed it before it read them. No run below broke a safety promise. What 
 | Mass elections never ended when CPU was short | 15 nodes with 4,096 shards on 8 shared cores: 51 shards had a leader after 97 s. A plain `cluster up` did the same. | The backoff lived in an object that was made anew at each term, so elections timed each other out for ever. | Fixed. Backoff by term alone took 2,048 shards on 4 shared cores from never (terms 8 to 33) to 118 s; the fix also limits campaigns per node. |
 | A rotation and 300 moves crawled beside two late nodes | Scenario `moves`, seed 1: the moves took 115 s, the rotation passed its 60 s, and the client gave up on 526 appends. | Leadership kept going back to the late nodes, which then lost it. The first guess, too few cores, was not enough: it failed with more. | Fixed: a lagging node stands aside. The same seed then passed: moves 9.5 s, rotation 17.1 s, no client error, longest stall 2.1 s, 2,421 misrouted frames counted. |
 | Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Catch-up is now paced; see [the second check](#a-second-check). |
+| A new link to a late node was made only by luck | Scenario `moves`, seed 91003: the moves took 90 s and 32 s in two runs, and 80 of them stood still for over 15 s. | A link was closed after 1.8 s of silence, counted from before its first pulse could arrive, and the delay is 2 s. A test with two nodes never linked them. | Fixed: the first pulse has as long as a handshake. One more run took 30 s, so the fix is shown only by that test. |
 | Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Such a seal now counts as `unknown_authority`; see [the review](trust-gaps.md). |
 | A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | Torture asks again; the client is unchanged. |
 

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Change;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;
@@ -111,6 +112,18 @@ class LivenessFaultsTest {
             }
             assertTrue(assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message()
                     .contains("disk has stopped"));
+        });
+    }
+
+    @Test
+    void aTenantOverItsQuotaIsRefusedUntilItHasPaid() {
+        Stage.play(s -> {
+            s.operator.order(new Change.SetQuota(Stage.TENANT, 10_000));
+            s.settle();
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend(Request.Append.ANY_VERSION, 30_000)));
+            assertTrue(assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OVERLOADED).message().contains("quota"));
+            s.run(3 * SECOND);
+            assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend()));
         });
     }
 
