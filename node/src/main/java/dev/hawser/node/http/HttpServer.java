@@ -85,9 +85,7 @@ public final class HttpServer implements AutoCloseable {
 
     static HttpApi assemble(Node node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
-        Gatherer gatherer = new Gatherer(node.threads().network()::next, System::nanoTime);
-        Forwarder forwarder = new Forwarder((request, reply) -> gatherer.execute(() -> node.handle(request, reply)),
-                client::send);
+        Forwarder forwarder = new Forwarder(node::handle, client::send);
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads().offload(true));
         HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
