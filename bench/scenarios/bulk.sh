@@ -73,15 +73,16 @@ scenario_restart() {
     time_restart
 }
 
-# Ten million streams of one small event, in four steps. Node 5 restarts after the first million and at the end.
+# Over ten million streams, nearly all of one event, and 10 GB a node. Node 5 restarts after the first million and at the end.
 scenario_many_streams() {
     new_cluster 5
     local pace=${rate:-40000} millions jdk
+    local SETUP=18 # The generator first makes room for every stream that it may draw.
     jdk=$("$bench/../dist/src/main/bin/find-java")
-    for millions in 1 3 3 3; do
+    for millions in 1 5 5; do
         local MEASURE=$((millions * 1000000 / pace - WARMUP + 1))
         schedule
-        standard_load main "$pace" --streams 2500 --bytes 64
+        standard_load main "$pace" --streams 2500 --bytes 512
         await_loads
         "$jdk/bin/jcmd" "$(pid_of 1)" GC.run >/dev/null
         report main "entries $(metric 1 hawser_entries_stored_total) heap $(($(metric 1 hawser_heap_used_bytes) >> 20)) MiB"
