@@ -125,6 +125,7 @@ public final class TortureCommand extends VerdictCommand {
                 .forEach(
                         report -> report.rejected().forEach((reason, count) -> counts.merge(reason, count, Long::sum)));
         counts.values().removeIf(count -> count == 0);
-        return "Rejected by the nodes since they last started: " + counts;
+        return "Rejected by the nodes since they last started: " + counts
+                + (status.silent().isEmpty() ? "" : "; these gave no report: " + status.silent());
     }
 }
