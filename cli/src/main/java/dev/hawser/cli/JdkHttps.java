@@ -13,8 +13,13 @@ import javax.net.ssl.TrustManagerFactory;
 public final class JdkHttps {
     private JdkHttps() {}
 
-    /** Trusts the profile's cluster, and nothing else. */
     public static HttpClient client(Profile profile) throws IOException, GeneralSecurityException {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls(profile))
+                .proxy(HttpClient.Builder.NO_PROXY).build();
+    }
+
+    /** Trusts the profile's cluster, and nothing else. */
+    public static SSLContext tls(Profile profile) throws IOException, GeneralSecurityException {
         KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
         roots.load(null, null);
         for (X509Certificate root : profile.roots()) {
@@ -24,7 +29,6 @@ public final class JdkHttps {
         trust.init(roots);
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
-                .proxy(HttpClient.Builder.NO_PROXY).build();
+        return tls;
     }
 }

@@ -6,15 +6,17 @@ import dev.hawser.api.Request;
 import dev.hawser.cli.CliException;
 import dev.hawser.client.feed.FeedScope;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a process for each use, so every time includes the start of a JVM. */
-record CommandUser(List<String> launcher, Path profile) implements User {
+/** Starts a process for each use, so every time includes the start of a JVM. Events go to the file {@code output}. */
+record CommandUser(List<String> launcher, Path profile, Path output) implements User {
     @Override
     public String name() {
         return "Command";
@@ -54,6 +56,16 @@ record CommandUser(List<String> launcher, Path profile) implements User {
     }
 
     @Override
+    public Delivery catchUp(String tenant, int count) throws IOException, InterruptedException {
+        finish(command("read " + tenant + " --follow --limit " + count).redirectOutput(output.toFile()).start());
+        return () -> {
+            try (InputStream in = Files.newInputStream(output)) {
+                return new EventLines(in, "", in).take(count).decode();
+            }
+        };
+    }
+
+    @Override
     public Delivery step(FeedScope scope, String tenant, String position) throws IOException, InterruptedException {
         return read(words(scope) + (scope.tenant() == null ? " " + tenant : "") + " --limit 1 --position " + position,
                 null, null);
@@ -71,16 +83,23 @@ record CommandUser(List<String> launcher, Path profile) implements User {
 
     private Delivery read(String words, @Nullable String tenant, @Nullable String stream)
             throws IOException, InterruptedException {
-        byte[] printed = run("read " + words);
-        return () -> Printed.events(List.of(printed), String.valueOf(tenant), String.valueOf(stream));
+        finish(command("read " + words).redirectOutput(output.toFile()).start());
+        return () -> Printed.events(List.of(Files.readAllBytes(output)), String.valueOf(tenant),
+                String.valueOf(stream));
     }
 
     private Process start(String words, Path... files) throws IOException {
+        return command(words, files).start();
+    }
+
+    private ProcessBuilder command(String words, Path... files) throws IOException {
+        // Some file systems sync a file that was truncated when it is closed.
+        Files.deleteIfExists(output);
         List<String> line = new ArrayList<>(launcher);
         line.addAll(List.of(words.split(" ")));
         Stream.of(files).forEach(file -> line.add(file.toString()));
         line.addAll(List.of("--json", "--profile", profile.toString()));
-        return new ProcessBuilder(line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        return new ProcessBuilder(line).redirectError(ProcessBuilder.Redirect.INHERIT);
     }
 
     private static byte[] finish(Process process) throws IOException, InterruptedException {

@@ -79,11 +79,7 @@ final class Features {
         }
         deliver("All-tenant feed", few, user -> user.feed(FeedScope.ofAllTenants(), beforeFew));
         deliver("All-tenant feed", deep.and(wide).and(few), user -> user.feed(FeedScope.ofAllTenants(), start));
-        deliver("Follow", wide, user -> {
-            try (User.Subscription feed = user.follow(wide.tenant())) {
-                return feed.take(many);
-            }
-        });
+        deliver("Follow", wide, user -> user.catchUp(wide.tenant(), many));
         // What follows writes, so it comes after the feeds of all tenants.
         followLive();
         positions(deep);

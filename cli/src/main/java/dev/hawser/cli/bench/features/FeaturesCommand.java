@@ -6,7 +6,6 @@ import dev.hawser.cli.JdkHttps;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.client.Profile;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -31,10 +30,11 @@ public final class FeaturesCommand extends HawserCommand {
                 terminal()::progress);
         Profile profile = Profile.load(profilePath());
         Path scratch = Files.createTempDirectory("hawser-features-");
-        try (Admin admin = Admin.connect(profile); HttpClient https = JdkHttps.client(profile)) {
+        try (Admin admin = Admin.connect(profile)) {
             String address = admin.directory().topology().members().getFirst().spec().http();
-            new Features(admin, new HttpUser(https, address, profile.key()), new CommandUser(launcher(), profilePath()),
-                    timings).timeAll(many, scratch);
+            new Features(admin, new HttpUser(JdkHttps.tls(profile).getSocketFactory(), address, profile.key()),
+                    new CommandUser(launcher(), profilePath(), scratch.resolve("output")), timings)
+                    .timeAll(many, scratch);
         } finally {
             Folders.delete(scratch);
         }

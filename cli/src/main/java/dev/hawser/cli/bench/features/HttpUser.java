@@ -5,25 +5,22 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.cli.CliException;
 import dev.hawser.cli.Json;
 import dev.hawser.client.feed.FeedScope;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.net.Proxy;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Talks to one node, whichever shards it holds. The names that it is given need no escaping. */
-record HttpUser(HttpClient http, String address, String key) implements User {
+record HttpUser(SSLSocketFactory sockets, String address, String key) implements User {
     private static final String FULL_PAGE = "?limit=" + Limits.PAGE_EVENTS;
 
     @Override
@@ -33,23 +30,23 @@ record HttpUser(HttpClient http, String address, String key) implements User {
 
     @Override
     public Reply.Appended append(String tenant, String stream, long expectedVersion, Event event)
-            throws IOException, InterruptedException {
+            throws IOException {
         String body = "{\"expected_version\":"
                 + (expectedVersion == Request.Append.ANY_VERSION ? null : expectedVersion)
                 + ",\"events\":[{\"id\":\"" + event.id() + "\",\"type\":\"" + event.type() + "\",\"data\":"
                 + event.text()
                 + "}]}";
-        return Printed.appended(send(to(path(tenant, stream) + "/events").POST(BodyPublishers.ofString(body))));
+        return Printed.appended(send("POST", path(tenant, stream) + "/events", body));
     }
 
     @Override
-    public Delivery newest(String tenant, String stream, String token) throws IOException, InterruptedException {
+    public Delivery newest(String tenant, String stream, String token) throws IOException {
         byte[] page = get(path(tenant, stream) + "/events?direction=backward&limit=1&token=" + token);
         return () -> Printed.events(List.of(page), tenant, stream);
     }
 
     @Override
-    public Delivery scan(String tenant, String stream) throws IOException, InterruptedException {
+    public Delivery scan(String tenant, String stream) throws IOException {
         List<byte[]> pages = new ArrayList<>();
         for (String from = ""; from != null;) {
             pages.add(get(path(tenant, stream) + "/events" + FULL_PAGE + from));
@@ -62,7 +59,7 @@ record HttpUser(HttpClient http, String address, String key) implements User {
     }
 
     @Override
-    public Delivery feed(FeedScope scope, @Nullable String cursor) throws IOException, InterruptedException {
+    public Delivery feed(FeedScope scope, @Nullable String cursor) throws IOException {
         List<byte[]> pages = new ArrayList<>();
         String from = Objects.requireNonNullElse(cursor, "");
         for (boolean more = true; more;) {
@@ -75,43 +72,53 @@ record HttpUser(HttpClient http, String address, String key) implements User {
     }
 
     @Override
-    public Subscription follow(String tenant) throws IOException, InterruptedException {
-        InputStream body = http
-                .send(to(feedPath(FeedScope.ofTenant(tenant))).header("Accept", "text/event-stream").build(),
-                        BodyHandlers.ofInputStream())
-                .body();
-        return new EventLines(body, "data: ", body);
+    public Subscription follow(String tenant) throws IOException {
+        HttpsURLConnection request = to(feedPath(FeedScope.ofTenant(tenant)));
+        request.setRequestProperty("Accept", "text/event-stream");
+        return new EventLines(request.getInputStream(), "data: ", request::disconnect);
     }
 
     @Override
-    public Delivery step(FeedScope scope, String tenant, String position) throws IOException, InterruptedException {
+    public Delivery step(FeedScope scope, String tenant, String position) throws IOException {
         String saved = path(tenant, null) + "/positions/" + position;
         byte[] page = get(
                 feedPath(scope) + "?limit=1&cursor=" + Json.MAPPER.readTree(get(saved)).required("cursor").asText(""));
-        send(to(saved)
-                .PUT(BodyPublishers.ofString("{\"cursor\":" + Printed.afterEvents(page).required("cursor") + "}")));
+        send("PUT", saved, "{\"cursor\":" + Printed.afterEvents(page).required("cursor") + "}");
         return () -> Printed.events(List.of(page), "", "");
     }
 
     @Override
-    public byte[] receipt(String tenant, String stream, long version) throws IOException, InterruptedException {
+    public byte[] receipt(String tenant, String stream, long version) throws IOException {
         return get(path(tenant, stream) + "/receipt?version=" + version);
     }
 
-    byte[] get(String path) throws IOException, InterruptedException {
-        return send(to(path));
+    byte[] get(String path) throws IOException {
+        return body(to(path));
     }
 
-    private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException {
-        HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
-        if (response.statusCode() >= 300) {
-            throw CliException.failed("HTTP refused a request: " + new String(response.body(), StandardCharsets.UTF_8));
+    private byte[] send(String method, String path, String json) throws IOException {
+        HttpsURLConnection request = to(path);
+        request.setRequestMethod(method);
+        request.setDoOutput(true);
+        request.getOutputStream().write(json.getBytes(StandardCharsets.UTF_8));
+        return body(request);
+    }
+
+    private static byte[] body(HttpsURLConnection request) throws IOException {
+        try (DataInputStream in = new DataInputStream(request.getInputStream())) {
+            byte[] body = new byte[request.getContentLength()];
+            in.readFully(body);
+            return body;
         }
-        return response.body();
     }
 
-    private HttpRequest.Builder to(String path) {
-        return HttpRequest.newBuilder(URI.create("https://" + address + path)).header("Authorization", "Bearer " + key);
+    /** The JDK's newer client hands each 16 KB between threads, and would be what is measured. */
+    private HttpsURLConnection to(String path) throws IOException {
+        HttpsURLConnection request = (HttpsURLConnection) URI.create("https://" + address + path).toURL()
+                .openConnection(Proxy.NO_PROXY);
+        request.setSSLSocketFactory(sockets);
+        request.setRequestProperty("Authorization", "Bearer " + key);
+        return request;
     }
 
     private static String feedPath(FeedScope scope) {

@@ -37,6 +37,13 @@ interface User {
 
     Subscription follow(String tenant) throws IOException, InterruptedException;
 
+    /** Follows a tenant from its start for this many events. */
+    default Delivery catchUp(String tenant, int count) throws IOException, InterruptedException {
+        try (Subscription feed = follow(tenant)) {
+            return feed.take(count);
+        }
+    }
+
     /** Loads a position that is kept in {@code tenant}, reads one event from there, and saves it again. */
     Delivery step(FeedScope scope, String tenant, String position) throws IOException, InterruptedException;
 
