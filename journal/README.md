@@ -13,6 +13,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Client routing and retries](client-routing-and-retries.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
 - [Elections under overload](election-storms.md)
+- [Timing every feature, and what HTTP costs](features.md)
 - [Feeds are pulled, a shard's page at a time](feeds.md)
 - [The first working version](first-working-version.md)
 - [What holds the indexes](index-store.md)

@@ -33,4 +33,8 @@ tenants. Appends only, it gave 20,000: 6.0 / 10 (290) and 50,000: 12 / 31 (178).
 **Limits.** One run of each. We did not go above 100,000/s, so Kafka's limit with few partitions is unknown, and steps
 of 10 s let the page cache absorb what the disk might not sustain. The peers were judged by one p99 for the step, Hawser
 by its worst 5 s. We did not try ZGC at 4,096 partitions, Kafka with sync at 4,096, or NATS with sync or 4,096 streams.
-`bench/kafka` at 50,000/s printed no result within the 100 s that we gave it, download and start included.
+**Reproducing it.** `bench/kafka` first used Kafka's own `ProducerPerformance`, which has no Poisson arrivals, no tenants
+and no clock of when a record was due. At 50,000/s it printed no result within 100 s. It now has a driver of its own,
+with these settings. Its [one run](../docs/performance.md#beside-kafka-and-nats) agreed on CPU at 4,096 partitions (2,673
+against 2,470 µs) and at 100,000/s (199 against 201), and had worse tails: 26 against 21 ms, and 54 against 14.6. The
+virtual machine waited 24 to 66 CPU seconds for its host in those runs, but we did not show that this was the cause.

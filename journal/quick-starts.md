@@ -29,3 +29,10 @@ idle and 85 MiB (at most 100) after 40 s at 600 appends a second.
 **The build.** Stopping the forked compilers at C1, with the
 serial collector, cut two modules' compilation from 41 to 24 CPU seconds. The same flag is a trap for anything that
 hashes, so of the commands only `append` has it.
+
+**The handshake.** On a quiet machine one append then took 526 ms. The same log showed 80 ms inside the first handshake:
+the JDK builds its tables for P-256 on first use. A third thread now does that while picocli parses, and a fourth loads
+the signature library for commands that need it. `append` also starts with a heap in which it never collects, and without
+replaying the cache's compilations. The median of nine became 406 and 420 ms on two clusters. Before the two flags, the
+same scenario gave 518 and 575 ms on two other virtual machines, so part of the gain may be the host. picocli and Netty's TLS each
+still take about 200 ms, side by side.

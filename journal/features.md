@@ -1,0 +1,61 @@
+# Timing every feature, and what HTTP costs
+
+**Problem.** Only appends and token reads had been measured. `hawser bench features` times every feature through Java,
+HTTP and the command, and its first table showed what nobody had looked at. Figures are from a quiet 32-core virtual
+machine unless they say otherwise.
+
+## The first table
+
+One run each, with large reads of 30 MB, so the command's rates are mostly its start. Cells are Java / HTTP / command.
+
+| | Before (`0f0e234`) | After the first fixes (`52b69f9`) |
+|---|---|---|
+| All-tenant feed, 60 MB, MB/s | 5 / 8 / 4 | 81 / 66 / 31 |
+| All-tenant feed, 10 events, ms | 918 / 427 / 1,346 | 61 / 42 / 776 |
+| Stream feed, MB/s | 91 / 27 / 20 | 103 / 64 / 31 |
+| Following, MB/s | 348 / 79 / 16 | 340 / 67 / 30 |
+| A receipt from the command, ms | 898 | 568 |
+
+The command also had no way to read all tenants.
+
+**Pages of a wide feed.** A page asked eight shards at a time, and a busy shard gave one share for each lap of 4,096.
+Asking more at once would have raised a reader's memory, since each reply can hold 1 MiB. Now a page asks up to 1,024
+shards only *whether* they have events, and a busy shard keeps its turn for one page in every 64 shards. Our first rule
+ended a turn at a fixed log index, which needed nothing in the cursor. It would have let an append of many events, or a
+small page, hold the turn far too long, so the cursor counts pages.
+
+**JSON.** A payload's JSON flag is only its writer's claim, so each event is checked each time that it is served. That
+used a new Jackson factory for each event, on a network thread. A validator of our own now does it, tested against
+Jackson on damaged values, and large pages are encoded on other threads, several at once.
+
+**Scans.** Versions have no gaps, so the client's `scan` asks for eight ranges at once.
+
+**What is still slow.** A page over HTTP is one round: at the node, 1 MB took about 7.5 ms to its first byte and 1 ms to
+send (`curl`, a busy machine, before the parallel encoding). In a profile of an event stream, reading and hashing entries
+and encoding them took about half each. One caller who waits for each page therefore stays below 200 MB/s. The command
+pays 0.4 s to start, and its compilers then use more CPU than its work does: 55% of the samples of a 300 MB read.
+
+## HTTP under load
+
+The aim was 33,000 appends a second, each with a read. At that rate the nodes used 547 µs an append, about twice what
+the Java client costs them, and nodes and load together kept 22 of 32 virtual CPUs busy while the machine waited for its host.
+
+| Threads, at 33,333/s | µs an append |
+|---|---|
+| Clients' and HTTP sockets | 238 |
+| Peers' links | 118 |
+| Engine | 67 |
+| Readers, log writers, forwarding | 40, 37, 31 |
+| The load's HTTP threads | 130 |
+
+We expected JSON and base64 to lead. In a profile on a busy machine they were under a tenth of the socket threads' time.
+The rest is spread over TLS, system calls and Netty's pipeline: every request and reply is a packet and a wake-up of its
+own, where the Java client puts dozens in one. Four appends in five also cross to their leader.
+
+| Design | 20,000/s | 26,000/s | 33,333/s |
+|---|---|---|---|
+| **As it is** (`1f5582b`) | 8.8 / 18 (838) | 23 / 177 (667) | 99 / 381 (547) |
+| Gather requests for 1 ms before the engine (`6cd6337`) | 8.2 / 22 (810) | 16 / 41 (640) | 28,711 served (569) |
+
+Cells are p50 / p99 in ms (µs an append), one run each. Gathering halved the readers' time, saved 3 to 4% in all and
+held the limit at no higher rate, so it was removed. An earlier run, at `28c4047`, served 33,333/s at 14 / 68.
