@@ -201,10 +201,15 @@ class LivenessFaultsTest {
         Stage.play(s -> {
             s.isolate(s.a, s.b);
             assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.OUTCOME_UNKNOWN);
-            s.within(10 * MILLI, "B hears that A has resigned", () -> !s.replica(s.b).isLed());
             for (Machine node : List.of(s.a, s.b)) {
-                assertTrue(assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message()
-                        .contains("no majority"));
+                Reply reply = s.ask(node, s.newAppend());
+                // The request may overtake A's resignation. Only then may B point to A.
+                if (node.equals(s.b) && s.replica(s.b).isLed()) {
+                    assertEquals(s.a.node, assertRefused(reply, ErrorCode.MISROUTED).tryNode());
+                    s.within(MILLI, "B hears that A has resigned", () -> !s.replica(s.b).isLed());
+                    reply = s.ask(node, s.newAppend());
+                }
+                assertTrue(assertRefused(reply, ErrorCode.UNAVAILABLE).message().contains("no majority"));
             }
             s.commit(s.c, s.d, s.e);
         });

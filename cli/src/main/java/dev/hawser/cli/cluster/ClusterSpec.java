@@ -27,6 +27,10 @@ public record ClusterSpec(int nodes, int shards, int basePort, int zones, int re
                 advertise);
     }
 
+    public ClusterSpec withSetsPerNode(int sets) {
+        return new ClusterSpec(nodes, shards, basePort, zones, replicas, sets, nodesPerProcess, settings, advertise);
+    }
+
     public ClusterSpec withAdvertised(UnaryOperator<NodeSpec> addresses) {
         return new ClusterSpec(nodes, shards, basePort, zones, replicas, setsPerNode, nodesPerProcess, settings,
                 addresses);

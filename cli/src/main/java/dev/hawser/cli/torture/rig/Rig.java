@@ -28,6 +28,8 @@ public final class Rig implements Closeable {
     public static final int SPARE_NODES = 30;
     /** Longer than any other fault keeps a node away. */
     public static final Duration REPAIR_GRACE = Duration.ofSeconds(20);
+    /** More than the default, so that replica sets overlap and a node's fault reaches more peers. */
+    private static final int SETS_PER_NODE = 2;
 
     public final LocalCluster cluster;
     public final Network network;
@@ -47,6 +49,7 @@ public final class Rig implements Closeable {
         folder = Files.createDirectories(dir.resolve("rig"));
         network = new Network(room * Ports.PER_NODE);
         spec = ClusterSpec.of(nodes, shards, basePort == 0 ? Ports.freeBase(2 * room) : basePort)
+                .withSetsPerNode(SETS_PER_NODE)
                 .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s"));
         shim = buildShim(folder, log);
         cluster = LocalCluster.create(dir.resolve("cluster"), spec.withAdvertised(node -> advertised(node.id())));
