@@ -25,8 +25,10 @@ ended a turn at a fixed log index, which needed nothing in the cursor. It would 
 small page, hold the turn far too long, so the cursor counts pages.
 
 **JSON.** A payload's JSON flag is only its writer's claim, so each event is checked each time that it is served. That
-used a new Jackson factory for each event, on a network thread. A validator of our own now does it, tested against
-Jackson on damaged values, and large pages are encoded on other threads, several at once.
+ran on a network thread. Large pages are now encoded on other threads, several events at once. We also wrote a validator
+of our own (`e9c4ff2`, `488ea77`). On 2 KB invoices it took 2.8 µs, where Jackson and the UTF-8 check take 5.0 (best of
+25 rounds, a busy machine). That did not justify a second JSON parser, so it is gone. The tables here and in the manual
+were measured with it.
 
 **Scans.** Versions have no gaps, so the client's `scan` asks for eight ranges at once.
 
@@ -59,3 +61,9 @@ own, where the Java client puts dozens in one. Four appends in five also cross t
 
 Cells are p50 / p99 in ms (µs an append), one run each. Gathering halved the readers' time, saved 3 to 4% in all and
 held the limit at no higher rate, so it was removed. An earlier run, at `28c4047`, served 33,333/s at 14 / 68.
+
+A second design gave HTTP threads of its own, which nap for 0.5 ms under load so that each turn finds several requests
+(`NAP`). It was tried only on one node of a busy machine, at 6,600/s, twice each way: 313 and 315 µs an append against
+359 and 345, for a p50 of 3.4 and 3.2 ms against 1.9 and 1.7. A tenth of the CPU would not reach the aim, and nearly
+doubled the median, so it was removed too. Not tried: telling HTTP callers each stream's leader, and HTTP/2, which would
+let requests share packets.

@@ -30,7 +30,7 @@ public final class EventJson {
         string(fields, "type", event.type());
         string(fields, "time", Instant.ofEpochMilli(stored.timeMillis()).toString());
         // The flag is only the writer's claim: a Java client can set it on any bytes.
-        return event.json() && JsonText.isValue(event.data())
+        return event.json() && Json.isValue(event.data())
                 ? join(fields.append("\"data\":"), event.data(), "}")
                 : join(fields.append("\"data_base64\":\""), Base64.getEncoder().encode(event.data()), "\"}");
     }
@@ -38,8 +38,11 @@ public final class EventJson {
     /** The same on one line. */
     public static byte[] line(StoredEvent stored, boolean withOrigin) {
         byte[] json = of(stored, withOrigin);
-        for (int at = JsonText.nextControl(json, 0); at < json.length; at = JsonText.nextControl(json, at)) {
-            json[at] = ' ';
+        for (int i = 0; i < json.length; i++) {
+            // In JSON these can only be spacing.
+            if (json[i] == '\n' || json[i] == '\r' || json[i] == '\t') {
+                json[i] = ' ';
+            }
         }
         return json;
     }

@@ -80,7 +80,7 @@ final class EventStream implements Response.Chunks {
         ByteArrayOutputStream out = new ByteArrayOutputStream(firstLine.length() + json.length + 16);
         out.writeBytes(ascii(firstLine + "\ndata: "));
         int start = 0;
-        for (int i = JsonText.nextControl(json, 0); i < json.length; i = JsonText.nextControl(json, i + 1)) {
+        for (int i = 0; i < json.length; i++) {
             if (json[i] == '\n' || json[i] == '\r') {
                 out.write(json, start, i - start);
                 out.writeBytes(ascii("\ndata: "));

@@ -54,6 +54,7 @@ final class FeedReader {
     private final Feeds feeds;
     private final boolean follows;
     private volatile @Nullable String cursor;
+    private volatile boolean sawOtherLoads;
     private volatile boolean stopped;
 
     FeedReader(Caller caller, Source source, boolean follows) {
@@ -97,6 +98,9 @@ final class FeedReader {
                 .map(event -> Seen.of(event, null)).toList();
         caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, null), name, source.checked(), events,
                 !follows && !batch.more()));
+        if (events.size() < batch.events().size()) {
+            sawOtherLoads = true;
+        }
         events.forEach(event -> reached.put(Objects.requireNonNull(event.stream()), event.version()));
         cursor = batch.cursor();
         return batch;
@@ -107,10 +111,10 @@ final class FeedReader {
         return cursor;
     }
 
-    /** Waits until it has delivered all that the writers know of. */
+    /** Waits until it has delivered all that the writers know of, unless any amount of other loads' events may come first. */
     void drain(Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
-        while (source.accounts().stream()
+        while (!sawOtherLoads && source.accounts().stream()
                 .anyMatch(account -> reached.getOrDefault(account.stream, 0L) < account.version())) {
             if (System.nanoTime() > deadline) {
                 caller.recorder.stuck("the " + name + " never got to the end of its feed");
