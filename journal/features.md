@@ -63,7 +63,7 @@ Cells are p50 / p99 in ms (µs an append), one run each. Gathering halved the re
 held the limit at no higher rate, so it was removed. An earlier run, at `28c4047`, served 33,333/s at 14 / 68.
 
 A second design gave HTTP threads of its own, which nap for 0.5 ms under load so that each turn finds several requests
-(`NAP`). It was tried only on one node of a busy machine, at 6,600/s, twice each way: 313 and 315 µs an append against
+(`299434b`). It was tried only on one node of a busy machine, at 6,600/s, twice each way: 313 and 315 µs an append against
 359 and 345, for a p50 of 3.4 and 3.2 ms against 1.9 and 1.7. A tenth of the CPU would not reach the aim, and nearly
 doubled the median, so it was removed too. Not tried: telling HTTP callers each stream's leader, and HTTP/2, which would
 let requests share packets.

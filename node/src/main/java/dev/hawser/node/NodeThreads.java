@@ -17,7 +17,6 @@ public final class NodeThreads implements AutoCloseable {
 
     private final EventLoopGroup network;
     private final EventLoopGroup links;
-    private final EventLoopGroup http;
     private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
     private final EventLoopGroup engines;
     private final ExecutorService logWriters;
@@ -34,7 +33,6 @@ public final class NodeThreads implements AutoCloseable {
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
         network = Sockets.loops("hawser-net", networkThreads);
         links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
-        http = links.equals(network) ? network : Sockets.nappingLoops("hawser-http", Math.min(networkThreads, 3));
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
         groupedReads = new BatchingExecutor(reads);
@@ -57,10 +55,6 @@ public final class NodeThreads implements AutoCloseable {
     /** For clients' sockets, and all handshakes. Nothing that runs here may block. */
     public EventLoopGroup network() {
         return network;
-    }
-
-    public EventLoopGroup http() {
-        return http;
     }
 
     /** For peers' data lanes, so that no crowd of clients or strangers delays a commit. */
@@ -97,7 +91,7 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
-        Stream.of(engines, http, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }

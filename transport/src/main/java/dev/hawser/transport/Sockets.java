@@ -10,13 +10,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -59,17 +57,8 @@ public final class Sockets {
 
     /** Daemon threads, each started when it is first needed. */
     public static EventLoopGroup loops(String name, int threads) {
-        return loops(name, threads, DefaultSelectStrategyFactory.INSTANCE);
-    }
-
-    /** The same for many connections with one request each, as HTTP has. See {@link Napping}. */
-    public static EventLoopGroup nappingLoops(String name, int threads) {
-        return loops(name, threads, Napping::new);
-    }
-
-    private static EventLoopGroup loops(String name, int threads, SelectStrategyFactory waiting) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory(0, waiting) : NioIoHandler.newFactory()) {
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
                 return new SingleThreadIoEventLoop(this, executor, handlers, Integer.MAX_VALUE,

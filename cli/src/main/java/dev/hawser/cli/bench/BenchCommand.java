@@ -33,7 +33,7 @@ public final class BenchCommand extends HawserCommand {
 
     private static final double WARM_UP_SECONDS = 10;
     private static final double CLIENT_REQUESTS_A_THREAD = 60_000;
-    private static final double HTTP_REQUESTS_A_THREAD = 10_000;
+    private static final double HTTP_REQUESTS_A_THREAD = 8000;
     /** Enough connections for requests that take this long. */
     private static final double HTTP_SECONDS_A_REQUEST = 0.02;
     private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();

@@ -29,7 +29,7 @@ final class HttpDriver implements Driver, AutoCloseable {
     HttpDriver(SslContext tls, Request greeting, int wantedThreads, Duration timeout, int connections) {
         this.connections = connections;
         int threads = Math.min(wantedThreads, connections);
-        loops = Sockets.nappingLoops("bench-http", threads);
+        loops = Sockets.loops("bench-http", threads);
         pools = Stream.generate(() -> new HttpPool(loops.next(), tls, greeting)).limit(threads).toList();
         pools.forEach(HttpPool::start);
         timeoutNanos = timeout.toNanos();

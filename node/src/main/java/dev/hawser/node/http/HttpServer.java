@@ -36,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
 
     public HttpServer(Node node) throws IOException {
         this.node = node;
-        listening = Sockets.listen(node.threads().http(), "HTTPS", node.config().listenHttp(),
+        listening = Sockets.listen(node.threads().network(), "HTTPS", node.config().listenHttp(),
                 new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
