@@ -45,6 +45,7 @@ final class Link implements NodeConnection.Listener {
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
     private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int CONGESTED_BYTES = 8 << 20;
 
     final String address;
@@ -64,6 +65,8 @@ final class Link implements NodeConnection.Listener {
     private long heardAt;
     private int quietMillis;
     private int unansweredReads;
+    private boolean shunned;
+    private long shunnedAt;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
     Link(int node, String address, Dialler dialler, Observer observer, Executor loop) {
@@ -134,8 +137,16 @@ final class Link implements NodeConnection.Listener {
         return call;
     }
 
-    int unansweredReads() {
-        return unansweredReads;
+    /** Such a node is far behind. With no read left waiting there, it would at once look idle again. */
+    void readWasOverdue() {
+        shunned = true;
+        shunnedAt = System.nanoTime();
+    }
+
+    /** How poor a choice the node is for a read; 0 is best. */
+    int readBacklog() {
+        shunned = shunned && System.nanoTime() - shunnedAt < SHUN_NANOS;
+        return shunned ? Integer.MAX_VALUE : unansweredReads;
     }
 
     /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */

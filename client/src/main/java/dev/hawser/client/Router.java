@@ -190,6 +190,9 @@ final class Router implements Link.Observer {
     public void overdue(Link link, Call call) {
         if (link.equals(call.active) && call.pinned == 0 && call.repeatable()) {
             call.abandonActive();
+            if (call.request instanceof Request.Read) {
+                link.readWasOverdue();
+            }
             if (call.setback == null) {
                 call.setback = link.setback();
             }

@@ -174,17 +174,17 @@ final class Topology {
     private int lessBusyOfTwo(List<Integer> candidates) {
         int count = candidates.size();
         int first = ThreadLocalRandom.current().nextInt(count);
-        int waiting = unansweredReads(candidates.get(first));
+        int waiting = readBacklog(candidates.get(first));
         if (waiting == 0 || count == 1) {
             return first;
         }
         int second = (first + ThreadLocalRandom.current().nextInt(1, count)) % count;
-        return unansweredReads(candidates.get(second)) < waiting ? second : first;
+        return readBacklog(candidates.get(second)) < waiting ? second : first;
     }
 
-    private int unansweredReads(int node) {
+    private int readBacklog(int node) {
         Link link = links.get(node);
-        return link == null ? 0 : link.unansweredReads();
+        return link == null ? 0 : link.readBacklog();
     }
 
     /** Only the seeds can show that the first routes were false, since those may name no honest node. */

@@ -166,6 +166,17 @@ class RoutingTest extends ClientFixture {
         assertTrue(Collections.frequency(cluster.got(Request.Read.class), 1) < 25);
     }
 
+    /** An even share would be 30. */
+    @Test
+    void aNodeThatLetAReadGoOverdueGetsFewMore() {
+        hurried();
+        cluster.script = (node, request) -> node == 1 && request instanceof Request.Read ? MockCluster.SILENCE : null;
+        for (int i = 0; i < 90; i++) {
+            client.read("t", "s", ReadOptions.forward());
+        }
+        assertTrue(Collections.frequency(cluster.got(Request.Read.class), 1) < 10);
+    }
+
     @Test
     void refusesANodeWhoseKeyIsRetired() {
         client.append("t", "s", event("a"));
