@@ -21,6 +21,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Links and lanes](links-and-lanes.md)
 - [The loop waits for memory](cache-misses.md)
 - [A review by a model that did not write the code](model-review.md)
+- [Moves and removals under load](moves.md)
 - [A new user's trial](new-user-trial.md)
 - [Mending an index file](index-parity.md)
 - [Storing a seal once](shared-seals.md)
@@ -31,6 +32,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Proving who the members were](proofs-by-attestation.md)
 - [A JVM command that starts quickly](quick-starts.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
+- [Slow nodes, slow disks and forgers](slow-nodes.md)
 - [Small boxes, and many of them](scale.md)
 - [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)

@@ -1,0 +1,76 @@
+# Moves and removals under load
+
+**The target is still missed:** 300 shards should move with a stall within 250 ms and a p99 within 50 ms. Fifteen JVMs
+share 32 cores here, half or more of them are busy before the move starts, and the move then runs the machine out of CPU.
+
+## Pacing a catch-up (14e3d7d)
+
+**Problem.** `torture` showed live appends stalling for 4 to 7.7 s while shards were copied; even "misrouted" replies took
+1 to 2 s. By reading, not from a profile: the sender filled the link by bytes, but history written at a low rate has a
+signature for nearly every entry, and the receiver checks them on the lane that live frames use.
+
+**Options.** A fixed rate in bytes cannot tell cheap history from dear. A lane of its own would need an order between
+copied and live runs. Neither was built. Instead a probe follows each read, only its echo lets another read start, four
+are in flight for each peer, and a run counts as at least 2 KB. The pace is then the receiver's own.
+
+**After.** The worst such stall in five runs was 1.4 s. Their logs were shorter and the machine's load differed, so it is
+[not a controlled comparison](bugs-found-by-torture.md#a-second-check).
+
+## What the profile showed
+
+CPU samples of three nodes during one move of 300 shards, with no other load, at `cdacd04`:
+
+| Where | Share |
+|---|---|
+| The JIT compilers | 64% |
+| The event loop | 14%, of which two fifths was ticking replicas |
+| Network threads | 10% |
+| Pulses | 8% |
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The first move takes branches that the compiler had left out, so the hot path is discarded and compiled again | 429 deoptimisations on three nodes | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`: 70. The start-up cache also rehearses a move. |
+| Any change in a peer's list of led shards, or in the directory, ticked every replica | the profile | Only the shards concerned are ticked. |
+| A leader wrote a roster before its followers had the order, and they refused it and all after it | 268 `unordered_roster` | A step waits until the members' pulses show the order. |
+| Nodes took themselves to have five cores, and flushed at once | 2.6 ms of CPU an append: 26 of 32 cores | Nodes are told their share, and gather sooner with fewer cores. |
+| Every leader starts all its copies together | a second move, with warm code, still had a p99 of 324 ms | A busy node starts five a second. |
+
+## Measured
+
+`bench/run move-shards` at 10,000 appends a second, one run each on a new cluster. *Stolen* is the time that the virtual
+machine's cores waited for the host during the whole command, which took 40 to 115 s.
+
+| Commit | With | p99, ms | Stall, ms | Took, s | Stolen, s |
+|---|---|---|---|---|---|
+| `cdacd04` | nothing | 518 | 959 | 6.0 | 1 |
+| `7720222` | fewer ticks; steps that wait | 733, and 437 refused | 1,136 | 6.2 | 5 |
+| | and the compiler flags | **183** | **334** | 3.6 | 7 |
+| | or no optimising compiler | 237, and 48 refused | 733 | 4.6 | 3 |
+| `b86a701` | earlier gathering and the rehearsal, no flags | 222 | 449 | 3.9 | 40 |
+| | and the flags | 436 | 742 | 6.0 | 98 |
+| `62636d9` | all of it, and one replica set a node | 498 | 770 | 10.0 | 105 |
+| | the same | 946 | 1,874 | 10.6 | 307 |
+
+Only the first four rows can be compared. There the changes to the protocol alone gained nothing, and the flags gained a
+factor of four. The later runs follow the host more than the code: in the last, the p99 was 118 ms before the move began.
+So **pacing the copies has not been shown to help**, and it makes a move longer. The flags showed no cost at 45,000 appends
+a second on five nodes (362 µs an append against 411, one run each on a busy host).
+
+Our wrong guess was that lost messages and their retry timers made the stall. Not tried: one node to a machine, where a
+compiler does not take a neighbour's cores.
+
+## Removal
+
+The old figure, 3 s, was mostly the starts of two commands. `bench/Orders.java` now sends the order over open
+connections and polls every node.
+
+A trace of one removal showed two faults. Each node applied the order, which plans new members for all the node's shards
+and took about 75 ms of CPU, before it told its peers, so the delay grew with each hop. A delta of up to 2 KB is now passed
+on as soon as its proof holds. And the removed node kept appends waiting for an election that it could no longer hear of,
+until the client gave up on it after 700 ms; it now refuses them when it loses its majority.
+
+| Commit | Refused by all after, ms | Stall, ms |
+|---|---|---|
+| `7720222`, with the second fix | 1,014 | 2,175 |
+| `b86a701`, with the compiler flags | 933 | 1,251 |
+| `62636d9`, with both fixes | 737 | 643 |

@@ -1,0 +1,41 @@
+# Slow nodes, slow disks and forgers
+
+## Who decides that a node is slow
+
+**Problem.** A node stopped for 50 ms in every 100 kept the shards that it led, and the p99 was 73 ms. The
+[old rule](election-storms.md#leadership-kept-returning-to-a-slow-node) acted only on round trips of over 600 ms, and
+could not be tightened: a round trip included up to 100 ms of waiting for the next pulse.
+
+| Signal | Verdict |
+|---|---|
+| The event loop's queue | It follows the shards that a node leads. Under skewed overload they would go round the cluster. |
+| A timer's lateness | A timer that fires as the process wakes falls into step with the stops. |
+| Round trips with the wait taken out, and sync times, against the peers' own figures | Chosen. It does not depend on who leads, and when all are busy nobody stands out. |
+
+The first two were rejected on paper. The first version of the third failed `whenEveryNodeIsSlowNoneHandsOver`: when all
+slow down together, one node knows its own delay a pulse before it hears of the others'. The gap must now last for a
+failure timeout. Simulator seed 21000299 then found a move that never ended, because its only new member was slow and so
+was never handed the shard. A slow node now hands over in the ordinary way, after its appends have committed.
+
+**After** (`7720222`). The p99 of each second from the first stop was 73, 70, 69, 70, 66, 60, 40, 12, 14 and 11 ms. So it
+takes about seven seconds, of which the rationing of 820 hand-overs accounts for at least 2.5.
+
+## Reads
+
+A fifth of reads would still go to the slow node. The client now draws a second replica when the first has reads waiting.
+At 25,000 a second the p99 of reads was 4.5 ms; at 1,000, on a busy machine, it stayed at 48 ms, since few reads are ever
+waiting. With a slow disk the p99.9 was 720 ms: that replica falls ever further behind, and looked idle again each time
+that the client gave up on a read. Since `ab6e2b6` the client avoids it for 5 s; that has not been measured under load.
+
+## A hung disk refused appends for good
+
+The first run under load had a stall of 219 ms and 21,635 appends refused as `overloaded` in five seconds. The node's
+queue of writes was full, so it read no more frames, never learnt who led, and gave an answer that clients do not retry.
+The simulator's script had checked only that other leaders were elected. A full node whose disk has stopped now answers
+`unavailable`, and the next run refused nothing.
+
+## Forged frames are not rationed
+
+We had planned to ignore a peer for a while after many bad signatures. A holder of the key can as well sign its
+forgeries, and they are then refused for reasons that honest nodes also give after an election, so a ration could not
+tell them apart. Either kind cost [under a tenth more CPU](../docs/performance.md#faults-and-overload), so nothing was built.
