@@ -19,8 +19,30 @@ standard one: 40,000 tenants, Zipf(1.0), each as wide as its share asks.
 | **2** | 240 | 7-8 | 34-35 | 1.52 | 1.05 | 868 |
 | 4 | 480 | 14-16 | 33-36 | 1.16 | 1.05 | 883 |
 
-Two is the default, as the middle of that trade: one set batches best, but under skew its busiest node carries 2.6 times
-the mean. We have not measured CPU for each append against the number of sets, which is the other half of the choice.
+Two was the first default, on the strength of that table. A second count says that the sets hardly matter for balance,
+and that the order in which tenants are made does: consecutive tenants get consecutive shards, which are dealt to
+different sets. The two counts differ for one set, and we did not find out why.
+
+| Busiest of 600 nodes / mean, five zones | 1 set | 2 sets | 4 sets |
+|---|---|---|---|
+| Tenants made largest first, as `bench` does | 1.11 | 1.15 | 1.13 |
+| Tenants made in one random order | 1.52 | 1.66 | 1.64 |
+
+So **one set is the default**, chosen on these runs: two clusters of 15 one-core boxes side by side, at 6,250 appends a
+second with reads, one run each. Their load machines were short of CPU, the second cluster's more so, which widens the gap
+in latency.
+
+| | 1 set | 2 sets |
+|---|---|---|
+| Idle time of the median box | 34% | 27% |
+| Boxes that lost over 2% of their time to the host | 3 | 8 |
+| Append p50 / p99, ms | 11 / 44 | 14 / 69 |
+| Longest stall when a node is killed | 306 ms | 293 ms |
+| `node remove` of it afterwards, until healthy | 14 s | 15 s |
+| Three of 600 nodes failing at once take a majority, by calculation | 1 in 30,000 | 1 in 15,000 |
+
+With random placement that last figure is 1 in 900. An earlier pair of runs, on cold JVMs, had two sets ahead: 29,673
+appends a second against 23,109 when overloaded. We did not repeat that one.
 
 Leadership is less even than replicas. Under the same load the busiest leader has 4.5 times the mean before a rebalance,
 and 1.19 times after.

@@ -4,11 +4,12 @@
 
 ## What could be had
 
-The plan was 600 one-core boxes, then 1,000. The VM service refused the first two requests, of 19 and 18 boxes, and later
-one for 543. Two requests for about 110 were each met in part. That left 185 one-core boxes, for 20 minutes.
+The plan was 600 one-core boxes and load machines for them, then 1,000. The VM service refused many requests and met
+others in part. The most that we held was 672 boxes, for under half an hour, and none with more than one core. A one-core
+load machine can offer about 1,000 appends and reads a second, so 190 of them had to make the load, which left 480 nodes.
 
-The 15- and 60-box table is from commit 4bc2db9, the 600-node run from bffe66e (before a rebase), and the 185-node and many-process runs
-from 7655a66. A Zipf run on the 185 boxes was void: three of its seventeen parts started late.
+An earlier build had 185 boxes. It carried 77,083 appends a second through the same faults, with a p99 of 3.8 s, and of
+seconds even with no fault; `git log -p docs/scale.md` has those tables.
 
 ## Bottlenecks, in the order met
 
@@ -65,20 +66,74 @@ The best seconds on five warm boxes had a p99 of 15 to 17 ms. No whole run came 
 ### Long queues
 
 Offered twice its capacity, a box queued 32 MiB of appends, answered after 3 to 10 s, and spent up to 15% of its time
-collecting. A node with under two cores now queues 4 MiB. The 15- and 60-box figures are from before that change.
+collecting. A node with under two cores now queues 4 MiB.
 
 ### Seventeen load machines, one seed
 
 `bench` looked up 2,000 tenants at a time. Seventeen copies doing so were refused by one small node, and gave up. It now
 asks for 128.
 
+### Compiling the same code again
+
+A thread-by-thread count, each second, beside the latency showed that nearly every bad second on five boxes had one of
+three causes. Five boxes at 2,083 appends and reads a second; one run each.
+
+| Cause | Seen as | Change |
+|---|---|---|
+| The compiler drops a method when it first takes a branch that it had left out | C2 at 6 to 12% of the core 80 to 105 s into the load | Compile all branches (`PerMethodTrapLimit=0`): 2.5% over seconds 40 to 110, then 0.2% |
+| The young collector copies each new 22 MB memtable | A pause of 41 to 58 ms each minute | Allocate large arrays in the old generation |
+| The first index file, whose code is still cold | p99 of 100 to 300 ms for some seconds, a minute into the load | None. The warm-up has to include it. |
+
+After the first change, a warm cluster had a p99 of 17.7 ms and a p99.9 of 53 ms over 130 s, and most seconds had a p99 of
+13 to 16 ms. Its worst window, 74 ms, held the collector's pause. That is the best run on separate boxes.
+
+### Boxes that the host holds back
+
+At 417 appends and reads a second, the median box spends its core so:
+
+| Node's network thread | Log | Reads | Rest of the node | Tunnel | Kernel's disk and network workers | Not attributed | Idle |
+|---|---|---|---|---|---|---|---|
+| 21% | 4% | 2% | 1% | 13% | 7% | 18% | 34% |
+
+Within the node, sending and waiting on sockets take 26%, checking seals 11%, the engine 11% and decoding 4%. A box that
+is about a quarter slower than the median has no room left, and the host then takes 5 to 25% of its time. A fifth to a
+third of the boxes were so in clusters of 15, and two thirds at 120, where each node also has more clients. They set
+the p99. These were tried against it:
+
+| Option | Result |
+|---|---|
+| The quick compiler alone | No compiler bursts, but the node takes 45% of the core instead of 25%: p99 84 ms. |
+| Flush each 7.5 ms instead of 5 | 4 points more idle time, 3 ms more at p50, and the same p99 (47 against 44). |
+| Flush each 3.5 ms | 5 points less idle time; p99 53 ms. |
+| Look at the sockets at most once a millisecond | A seventh fewer wake-ups, no less CPU, and 5 ms more at p50. |
+| Serve token reads on the network thread | No less CPU. |
+| `SCHED_BATCH` | No difference: p99 64 against 58. |
+| One replica set a node (kept) | 7 points more idle time: see [placement](placement.md). |
+| Gather fully from 500 entries a second, not 1,500 (kept) | At 125 appends a second a box had synced 316 times a second, more often than at 417. Not measured again. |
+
+**Wrong guess:** that the load machines were out of the picture. At 1,560 appends and reads a second each, they lost
+up to 23% of their time too. Halving that did not bring the p99 down, though.
+
+### Hundreds of JVMs on one machine
+
+Twenty processes on two cores have the density of 300 on 32. At 780 appends a second, the C2 compiler took a third to a
+half of both cores, and the cluster collapsed. Idle, a node took 37 ms of CPU a second, four fifths of it for pulses. A
+pulse cost 135 µs, and the profile is flat: ten processes share a core's 1 MB cache, so each wakes to cold code.
+
+| Twenty processes on two cores of a busy machine | Append p50 / p99, ms | Elections | Idle CPU of a node |
+|---|---|---|---|
+| Before | 881 / 3,473 | 42 | 4.9% |
+| The quick compiler alone | 132 / 342 | 0 | 3.7% |
+| And one replica set, and a failure timeout of 3 s | 73 / 164 | 0 | 1.2% |
+| And huge pages (kept) | 63 / 151 | 0 | 1.3% |
+| And a flush each 40 ms instead of 20 | 74 / 204 | 0 | |
+| Sleeping between flushes, deaf to the sockets | 95 / 175, with a quarter less CPU | 0 | |
+
 ## Not solved
 
-- **Hundreds of JVMs on one machine.** 300 processes collapsed at 12,500 appends a second, at a load average over 500,
-  while 2,000 packed nodes served on a quarter of the cores. The likely cause is that each process compiles the same code
-  for itself: at 20 s each, 300 need all 32 cores for three minutes. It was not profiled, and there was time for one run.
-- **Copying is not paced against live traffic.** Moving 300 shards saturates small boxes.
-- **Leaders on slow boxes.** The tail belongs to a few boxes, which keep their share of leaders.
+- **The latency limit on a fleet of such boxes.** Leadership leaves a node only when it is four times slower than its
+  peers, and a token read goes to any replica. Both would have to avoid boxes that are merely pausing.
+- **Refusals in a fault.** A small node queues about a second of appends, and refuses the rest. The client does not retry those.
 
 ## What 10,000 nodes would take
 
