@@ -54,7 +54,7 @@ final class FeedReader {
     private final Feeds feeds;
     private final boolean follows;
     private volatile @Nullable String cursor;
-    private volatile boolean sawOtherLoads;
+    private volatile long otherLoadsSeenAt;
     private volatile boolean stopped;
 
     FeedReader(Caller caller, Source source, boolean follows) {
@@ -99,7 +99,7 @@ final class FeedReader {
         caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, null), name, source.checked(), events,
                 !follows && !batch.more()));
         if (events.size() < batch.events().size()) {
-            sawOtherLoads = true;
+            otherLoadsSeenAt = start;
         }
         events.forEach(event -> reached.put(Objects.requireNonNull(event.stream()), event.version()));
         cursor = batch.cursor();
@@ -111,13 +111,16 @@ final class FeedReader {
         return cursor;
     }
 
-    /** Waits until it has delivered all that the writers know of, unless any amount of other loads' events may come first. */
+    /** Waits until it has delivered all that the writers know of. It is excused only while still passing other loads' events. */
     void drain(Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
-        while (!sawOtherLoads && source.accounts().stream()
+        long halfway = caller.recorder.now() + limit.toNanos() / 2000;
+        while (source.accounts().stream()
                 .anyMatch(account -> reached.getOrDefault(account.stream, 0L) < account.version())) {
             if (System.nanoTime() > deadline) {
-                caller.recorder.stuck("the " + name + " never got to the end of its feed");
+                if (otherLoadsSeenAt < halfway) {
+                    caller.recorder.stuck("the " + name + " never got to the end of its feed");
+                }
                 return;
             }
             Thread.sleep(PAUSE);
