@@ -21,7 +21,7 @@ There were two causes.
 | Refuse by the wait for the loop | Not built. It sees neither a slow disk nor slow followers. |
 | Refuse by the quickest append of each 100 ms (`Throttle`) | Built. A burst leaves some appends quick, and so does one stuck shard; only overload slows them all. |
 
-The limit falls by a third for each period, from the third in a row, in which the quickest append took 13 ms longer than
+The limit falls by a third for each period, from the fifteenth in a row, in which the quickest append took 13 ms longer than
 the quickest of the last 5 to 10 s. That memory lets a disk that has become slower for good set a new norm.
 
 Checked seals are now digests in a flat table, 131,072 of them in 4 MB on a large node.
@@ -33,3 +33,7 @@ Checked seals are now digests in a flat table, 131,072 of them in 4 MB on a larg
 The first floor was 512 KB. A second's shortage of CPU while 300 shards moved then refused 437 to 783 appends at only
 10,000 a second, where a move must cause no error. Now the falling limit squeezes the tenants that hold the most, and
 others are let in up to 2 MiB in all. The price is a longer queue when the overload comes evenly from all tenants.
+
+It also began to fall after three slow periods. In a run that froze a node at 25,000 a second, 1,895 appends were then
+refused, where there had been none before the throttle. A failover slows every append for about a second, and ends in a
+burst of retries, so we made it wait 1.5 s.

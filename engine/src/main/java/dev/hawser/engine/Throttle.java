@@ -5,11 +5,12 @@ import dev.hawser.api.Limits;
 /**
  * Sets how many bytes of appends a node takes on at once, from how long they take. A burst, a pause or a failover
  * makes some appends slow for a moment, and they should wait. Only overload makes even the quickest one slow for
- * several periods running; a longer queue would then serve no more, and only make every tenant wait.
+ * many periods running; a longer queue would then serve no more, and only make every tenant wait.
  */
 final class Throttle {
     private static final long PERIOD_NANOS = 100_000_000;
-    private static final int SLOW_PERIODS = 3;
+    /** Longer than a failover and the burst of retries that follows it. */
+    private static final int SLOW_PERIODS = 15;
     /** How long the quickest append is remembered, so that a disk or network that stays slower becomes the norm. */
     private static final int PERIODS_PER_AGE = 50;
     private static final long LEAST_BYTES = 1 << 20;

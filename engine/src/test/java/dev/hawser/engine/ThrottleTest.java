@@ -29,14 +29,14 @@ class ThrottleTest {
     void aPauseOrAFailoverRefusesNothing() {
         pass(5, 3);
         assertEquals(most, pass(8));
-        assertEquals(most, pass(2, 900));
+        assertEquals(most, pass(12, 900));
         assertEquals(most, pass(20, 3, 900));
     }
 
     @Test
     void aStandingQueueIsCutAndTheLimitReturnsAfterIt() {
         pass(5, 3);
-        assertTrue(pass(8, 200) < most / 8);
+        assertTrue(pass(20, 200) < most / 8);
         assertEquals(most, pass(50, 3));
     }
 
