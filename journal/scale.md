@@ -11,6 +11,9 @@ load machine can offer about 1,000 appends and reads a second, so 190 of them ha
 An earlier build had 185 boxes. It carried 77,083 appends a second through the same faults, with a p99 of 3.8 s, and of
 seconds even with no fault; `git log -p docs/scale.md` has those tables.
 
+Two runs were lost to our own scripts. One started its loads before the tenants were made. On 480 boxes the timed removal
+stopped before giving its order, since a node had a newer directory than the one that it had read.
+
 ## Bottlenecks, in the order met
 
 ### Packed nodes timed each other out
@@ -133,6 +136,9 @@ pulse cost 135 µs, and the profile is flat: ten processes share a core's 1 MB c
 
 - **The latency limit on a fleet of such boxes.** Leadership leaves a node only when it is four times slower than its
   peers, and a token read goes to any replica. Both would have to avoid boxes that are merely pausing.
+- **Hundreds of boxes.** At the same load a box, 480 had ten times the p99 of 60, and terms rose by 19,909 in 310 s. The load
+  machines were saturated and two thirds of the nodes' boxes were held back. How many elections were slow nodes standing aside,
+  and how many were timeouts, is not known.
 - **Refusals in a fault.** A small node queues about a second of appends, and refuses the rest. The client does not retry those.
 
 ## What 10,000 nodes would take
