@@ -103,9 +103,32 @@ Promises that torture's rules do not cover:
 | P9 for `keys revoke` and `keys enrol`; a paused twin | Never run. | `RotationTest` for enrolment; the simulator for twins |
 | `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Never run. | `MembershipTest`, `AccountsTest` |
 | A receipt can be had at any time after the append | A refused request is not recorded. | |
-| Exports and `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
-| Feeds of one stream or all tenants, named positions, server-sent events | Only tenants' feeds are checked, in Java. | `FeedsTest`, `HttpClusterTest` |
+| `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
+| Server-sent events | Feeds are checked only in Java. | `FeedsTest`, `HttpClusterTest` |
 | Copying, scans and overload do not slow commits | Stalls and client errors are reported, and fail no run. | `bench` measures them |
+
+## A third check
+
+A model that wrote none of the server made [the runs in the manual](../docs/torture.md#results). They broke no promise.
+First it read each change to an existing test since e33630a, and tightened three.
+
+| Change | Judgement |
+|---|---|
+| A minority script waited up to 10 ms for the leader's resignation to arrive | Looser. Without the wait, seed 2's request overtakes the resignation and gets `misrouted`, which is a correct refusal. The script asks at once again, and allows that answer only while the follower has yet to hear. |
+| Torture followed the default from two replica sets a node to one | Looser: 15 nodes then share no shard outside their group of five. Torture pins two again. |
+| Torture did not wait for an all-tenant reader that had ever seen another load's event | Looser, on shared clusters. It waits again, and excuses only a reader that is still passing such events. That excuse has not been run. |
+| Larger events in the script for Raft's Figure 8 | As strict: it still catches its planted bug. |
+| Two flipped bits in an index file where there was one | As strict: one is now mended, which a new test requires. |
+| The simulator removes nodes by force | As strict: the directory checked no removal before. Its new check has unit tests and torture, but no seeds. |
+
+Left as they are:
+
+- In four runs that had rotated keys, torture's last status call failed at some or all nodes with "shows a retired key",
+  as under [Findings](#findings). Its counts of rejected frames are then incomplete. No rule uses them.
+- Seed 170108 counted one connection as `oversized` with no hostile peer. By reading, a link that is replaced while half a
+  frame has arrived can be counted so. No alert uses that count.
+- The 300 moves of scenario `moves` took 26 s, against 8.2 s in the second check. Copying is now paced, and the simulator
+  shared the cores; the cause was not measured.
 
 ## Can it fail?
 
