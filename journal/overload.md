@@ -36,4 +36,8 @@ others are let in up to 2 MiB in all. The price is a longer queue when the overl
 
 It also began to fall after three slow periods. In a run that froze a node at 25,000 a second, 1,895 appends were then
 refused, where there had been none before the throttle. A failover slows every append for about a second, and ends in a
-burst of retries, so we made it wait 1.5 s.
+burst of retries, so we made it wait 1.5 s. The next such run refused none, but it did not follow an overload as the first
+had, so the cause is not proved.
+
+The throttle has not helped the neighbours of a tenant that floods the disk with large events: their p99 was 162 ms before
+it and 144 after. The quickest append stays quick while the disk's tail grows, so it probably never starts.

@@ -1,6 +1,6 @@
 # Where an append's CPU goes, and two trade-offs
 
-The goal is 55 µs an append for all five replicas. We are near 190. All runs here are five node processes on one 32-core
+The goal is 55 µs an append for all five replicas. We are near 200. All runs here are five node processes on one 32-core
 virtual machine, 4,096 shards, flat traffic and 2 KB events. The machine's host is shared: the same build cost 191 µs in
 one run and 297 in another, so only large gaps mean anything.
 
@@ -79,8 +79,25 @@ Relayed saves no packets here, because five leaders in a replica set already hav
 adds Merkle paths to hash and signatures to verify. We kept direct acks. The rival was a quick build on the checkpoint code,
 so a tuned one would lose by less.
 
+## The profile after the work on cache misses
+
+One node at 70,000 appends a second with reads, 227 µs an append in all, on 24 cores of a shared machine.
+[The loop waits for memory](cache-misses.md) has the changes. No single item is now above 8%.
+
+| Threads | Share | Largest parts |
+|---|---|---|
+| Peers' links | 30% | Decoding and hashing 8, checking seals 4, TLS 4, tenant lookups 2; the rest is sockets and copies |
+| Clients' connections | 21% | Index lookups 3.5, waking 3, TLS 3, hashing 1.5 |
+| The loop | 18% | Acks 3, reading ahead 4, sealing and sending 4, taking entries 1.5 |
+| Reads | 13% | Applying the store's queued writes 6, waking 3, reading the entry 2 |
+| Log writer, and index files | 7% each | |
+| Compiler and collector | 4% | |
+
+The loop saturates near 90,000 a second by extrapolation: it is two thirds busy at 70,000. By then the nodes and the load
+would also fill most of the machine. Reaching 55 µs would need a quarter of today's cost in every row.
+
 ## Not yet tried
 
-- One ack for a whole flush, naming its Merkle root, in place of one for each shard.
-- Several loops on a node, each with its share of the shards.
-- Pacing flushes by the receivers' backlog. With signature checks ten times slower, latency stayed at seconds after a burst.
+- One ack for a whole flush, naming its Merkle root. From the profile it would save about a third of the loop and under a
+  tenth of the total, for a second way to commit.
+- Several loops on a node. Each would make its own seals, syncs and packets, which are two fifths of the cost.
