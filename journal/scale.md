@@ -132,6 +132,11 @@ pulse cost 135 µs, and the profile is flat: ten processes share a core's 1 MB c
 | And a flush each 40 ms instead of 20 | 74 / 204 | 0 | |
 | Sleeping between flushes, deaf to the sockets | 95 / 175, with a quarter less CPU | 0 | |
 
+The real 300 still miss ([figures](../docs/scale.md#many-nodes-on-one-machine)). A second run, on another machine of the same
+size, served 10,023 of 12,500 a second at a p50 of 3.1 s and 2.6 ms of CPU an append, with 475 threads runnable. One node's
+profile was flat: the shared network and replica thread 72%, the log writer 15%, pulses 5%, reads 5% and the compiler 2%.
+The largest single item, at 7%, was SHA-256, which the quick compiler runs without the processor's instructions for it.
+
 ## Not solved
 
 - **The latency limit on a fleet of such boxes.** Leadership leaves a node only when it is four times slower than its
