@@ -48,7 +48,7 @@ public final class Chain {
     private long lastTerm;
     private Reign committedReign;
     private @Nullable Tip tip;
-    private int truncations;
+    private int cuts;
 
     Chain(int shard, Host host, SavedReplica saved) {
         this.shard = shard;
@@ -158,8 +158,8 @@ public final class Chain {
         return index == committedIndex || (index > committedIndex && recent.endsRun(index));
     }
 
-    /** Adds a run in place of any entries from its first index on; the owner hears of its sync, if it is still there. */
-    void append(Run run, Replica owner) {
+    /** Adds a run in place of any entries from its first index on. */
+    void append(Run run) {
         long before = run.first().index() - 1;
         Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
         if (before < lastIndex) {
@@ -173,20 +173,26 @@ public final class Chain {
             reign = Reign.of(end, control);
             reigns.add(reign);
         }
-        Position position = end.position();
-        last = position;
-        lastIndex = position.index();
-        lastTerm = position.term();
+        last = end.position();
+        lastIndex = last.index();
+        lastTerm = last.term();
         tip = run.tip();
-        host.append(run);
-        int truncationsThen = truncations;
-        host.afterSync(shard, () -> {
-            // After a cut, the disk may hold the cut and not yet what followed it, even if that is this same run.
-            if (truncations == truncationsThen) {
-                synced = position;
-                owner.synced();
-            }
-        });
+    }
+
+    /** How often the log has been cut. */
+    int cuts() {
+        return cuts;
+    }
+
+    /**
+     * Notes a sync that began after {@code cutsThen} cuts, and returns whether it counts. After a later cut, the disk
+     * may hold the cut and not yet what followed it, even if that is the same run again.
+     */
+    boolean markSynced(Position position, int cutsThen) {
+        if (cuts == cutsThen) {
+            synced = position;
+        }
+        return cuts == cutsThen;
     }
 
     /** The index before the run that holds an uncommitted entry. */
@@ -205,7 +211,7 @@ public final class Chain {
     }
 
     private void cutAfter(long index) {
-        truncations++;
+        cuts++;
         recent.cutAfter(index);
         reigns.removeIf(dropped -> dropped.index > index);
         reign = reigns.getLast();
@@ -245,6 +251,6 @@ public final class Chain {
 
     /** See {@link Prefetch}. */
     long prefetch(int depth) {
-        return depth == 0 ? lastIndex + truncations : recent.prefetch(depth - 1) + reign.index;
+        return depth == 0 ? lastIndex + cuts : recent.prefetch(depth - 1) + reign.index;
     }
 }

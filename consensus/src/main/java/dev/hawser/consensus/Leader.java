@@ -11,14 +11,15 @@ import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Orders entries, feeds the other members, keeps the roster in line with the directory, and knows when to go. */
+/**
+ * Orders entries and feeds the other members. Its {@link RosterSchedule} says when the roster changes, and its
+ * {@link Tenure} when to go.
+ */
 final class Leader implements Role {
     /** Runs are read, sent and repaired whole, so a hot shard's flush is cut into several. */
     private static final int RUN_BYTES = 256 << 10;
@@ -27,24 +28,19 @@ final class Leader implements Role {
     private final Host host;
     private final Chain chain;
     private final TermProof proof;
-    private final long electedAt;
     private Feeder[] feeders = {};
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
-
     private Position head;
     private boolean ready;
     /** Whether the roster is part of the way through a move. */
     private boolean changing;
     private boolean rosterDue = true;
-    private boolean reviewLater;
-    private long plannedAtVersion = -1;
-    private long orderSeenAt;
-    private long plannedWithKey;
-    private long quorateAt;
+    /** The member that a hand-over waits for, or 0. */
     private int successor;
-    private long handOverAt;
-    private long reportedAt;
+    /** These two work on timers, so that an entry never has to load them. */
+    private final Tenure tenure;
+    private final RosterSchedule schedule;
 
     Leader(Replica replica, TermProof proof) {
         this.replica = replica;
@@ -52,15 +48,18 @@ final class Leader implements Role {
         host = replica.host;
         chain = replica.chain;
         head = chain.last();
-        electedAt = host.now();
-        quorateAt = electedAt;
-        handOverAt = electedAt;
-        reportedAt = electedAt - host.timing().patience();
+        tenure = new Tenure(replica, this);
+        schedule = new RosterSchedule(replica, this);
     }
 
     void announce() {
         matchFeedersToRoster();
         replica.flushSoon();
+    }
+
+    /** Whether it is sure, and has committed all that came before its term. */
+    boolean isReady() {
+        return ready;
     }
 
     boolean takesProposals() {
@@ -95,33 +94,11 @@ final class Leader implements Role {
         if (rosterDue) {
             rosterDue = false;
             boolean opening = head.term() < replica.term();
-            Roster roster = opening ? Succession.opening(chain.roster(), proof.votes()) : planner().next();
+            Roster roster = opening ? Succession.opening(chain.roster(), proof.votes()) : schedule.next();
             if (opening || !roster.equals(chain.roster())) {
                 seal(List.of(next(new Control(roster, host.membership().version(), proof))));
             }
         }
-    }
-
-    private RosterPlanner planner() {
-        return new RosterPlanner(replica, this::feeder, mayStep());
-    }
-
-    private boolean mayStep() {
-        return takesProposals() && chain.rosterIsCommitted() && orderIsKnown();
-    }
-
-    /**
-     * A member refuses a roster whose order it lacks, and with it every later entry. So a step waits for a majority to
-     * have stored the order, and briefly for the others. The directory's own members learn orders from its commits, so
-     * without that majority a step could block its own publication for good.
-     */
-    private boolean orderIsKnown() {
-        Peers peers = host.peers();
-        long version = host.membership().changedAt(replica.shard);
-        IntPredicate knows = node -> peers.hasDirectory(node, version);
-        return version == plannedAtVersion && replica.quorum().isMajority(knows)
-                && (host.now() - orderSeenAt > host.timing().retry()
-                        || replica.quorum().isEveryone(node -> knows.test(node) || !peers.healthy(node)));
     }
 
     private void seal(List<Entry> entries) {
@@ -149,7 +126,8 @@ final class Leader implements Role {
                 .toArray(Feeder[]::new);
     }
 
-    private @Nullable Feeder feeder(int node) {
+    @Nullable
+    Feeder feeder(int node) {
         for (Feeder feeder : feeders) {
             if (feeder.node == node) {
                 return feeder;
@@ -223,7 +201,7 @@ final class Leader implements Role {
 
     @Override
     public boolean tick() {
-        if (!hasQuorum() || isOutdone(host.peers()::healthy)) {
+        if (tenure.isOver()) {
             resign(0);
             return true;
         }
@@ -231,93 +209,23 @@ final class Leader implements Role {
             feeder.tick();
         }
         becomeReady();
-        long version = host.membership().changedAt(replica.shard);
-        if (version != plannedAtVersion) {
-            plannedAtVersion = version;
-            orderSeenAt = host.now();
-            reviewLater = true;
+        if (schedule.isStepDue()) {
+            reviewRoster();
         }
-        if (plannedWithKey != host.keyRank() || !chain.rosterIsCommitted() || isMoving()) {
-            plannedWithKey = host.keyRank();
-
-            reviewLater = true;
-        }
-        if (reviewLater && mayStep()) {
-            Roster next = planner().next();
-            reviewLater = !next.equals(chain.roster());
-            if (reviewLater && (startsUnhurriedCopy(next) ? host.mayStartCopy() : host.mayStartChore())) {
-                reviewRoster();
-            }
-        }
-        considerHandOver();
-        reportSettled();
+        tenure.considerHandOver(successor);
+        schedule.reportSettled();
         return successor != 0;
     }
 
-    private boolean startsUnhurriedCopy(Roster next) {
-        return next.members().size() > chain.roster().members().size()
-                && replica.quorum().isEveryone(host.peers()::healthy);
+    /** Takes no proposals until it has resigned in favour of this member, or has given that up. */
+    void startHandOver(int node) {
+        successor = node;
+        finishHandOver();
     }
 
-    private boolean isMoving() {
-        return chain.roster().generation() != host.membership().orderedGeneration(replica.shard);
-    }
-
-    /** Check-quorum. A restarted member still counts if everyone is here, since admitting it will then commit. */
-    private boolean hasQuorum() {
-        Peers peers = host.peers();
-        Quorum quorum = replica.quorum();
-        if (!quorum.isMajority(peers::reachable)) {
-            return false;
-        }
-        if (quorum.confirms(this::reachableVoice, peers)) {
-            quorateAt = host.now();
-        }
-        boolean hopeful = quorum.isEveryone(peers::reachable) || host.now() - electedAt < host.timing().patience();
-        return host.now() - quorateAt < (hopeful ? host.timing().patience() * 4 : host.timing().failure());
-    }
-
-    private @Nullable Voice reachableVoice(int node) {
-        Feeder feeder = feeder(node);
-        return feeder == null ? replica.voice() : host.peers().reachable(node) ? feeder.voice() : null;
-    }
-
-    private boolean isOutdone(IntPredicate fit) {
-        return !fit.test(host.self()) && replica.quorum().isMajority(fit);
-    }
-
-    /** Leadership returns to the preferred member when that one is fit, and leaves one that is slow or moving out. */
-    private void considerHandOver() {
-        long sinceLast = host.now() - handOverAt;
-        boolean slow = isOutdone(host.peers()::prompt);
-        if (successor != 0) {
-            if (sinceLast > host.timing().retry() && slow) {
-                resign(successor);
-            } else if (sinceLast > host.timing().retry()) {
-                successor = 0;
-                replica.observer.changed();
-            }
-            return;
-        }
-        Roster roster = chain.roster();
-        List<Integer> preferred = roster.joint() ? roster.incoming() : roster.voters();
-        if ((preferred.getFirst() == host.self() && !slow) || !ready || !chain.rosterIsCommitted()) {
-            return;
-        }
-        boolean leaving = slow || !preferred.contains(host.self());
-        if (sinceLast < (leaving ? host.timing().failure() : host.timing().patience()) || (isMoving() && !leaving)) {
-            return;
-        }
-        boolean anyWillDo = !preferred.contains(host.self()) && preferred.stream().noneMatch(host.peers()::prompt);
-        for (int node : leaving ? preferred : preferred.subList(0, 1)) {
-            Feeder feeder = feeder(node);
-            if (feeder != null && feeder.isFit() && (anyWillDo || host.peers().prompt(node)) && host.mayStartChore()) {
-                successor = node;
-                handOverAt = host.now();
-                finishHandOver();
-                return;
-            }
-        }
+    void giveUpHandOver() {
+        successor = 0;
+        replica.observer.changed();
     }
 
     /** Waits until nothing is in flight, so that no client's outcome is unknown and the successor's log can win. */
@@ -328,22 +236,10 @@ final class Leader implements Role {
         }
     }
 
-    private void resign(int next) {
+    void resign(int next) {
         Message.Resign resign = new Message.Resign(replica.shard, replica.term(), next);
         successor = 0;
         replica.broadcast(resign);
         replica.become(new Follower(replica, null));
-    }
-
-    private void reportSettled() {
-        if (chain.committedRoster().generation() > host.membership().settledGeneration(replica.shard)
-                && host.now() - reportedAt >= host.timing().patience() / 2) {
-            reportedAt = host.now();
-            replica.checkpoint(chain.committed(), checkpoint -> {
-                if (checkpoint != null) {
-                    replica.observer.settled(checkpoint);
-                }
-            });
-        }
     }
 }

@@ -13,7 +13,6 @@ import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.message.Message.Ack;
-import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.protocol.quorum.Roster;
@@ -22,12 +21,12 @@ import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in one shard: Raft in which no number is taken on trust. It does no I/O and has no clock, thread or
- * random source of its own. This class holds the term and the commit; the seat and the roles do the rest.
+ * random source of its own. This class holds the term and the commit. Messages come in through {@link Inbox}, and the
+ * seat and the roles do the rest.
  */
 public final class Replica {
     final int shard;
@@ -56,13 +55,7 @@ public final class Replica {
         this.host = host;
         this.observer = observer;
         chain = new Chain(shard, host, saved);
-        promise = saved.promise();
-        Control newest = chain.reign().control();
-        if (newest != null && chain.lastTerm() >= promise.term()) {
-            // After damage the saved promise may be older than the log, which then has the better proof.
-            int votedFor = chain.lastTerm() == promise.term() ? promise.votedFor() : 0;
-            promise = new Promise(newest.proof(), votedFor, promise.blank());
-        }
+        promise = Terms.recover(saved.promise(), chain);
         term = promise.term();
         seat = new Seat(this, nonce);
         leader = promise.leader();
@@ -72,102 +65,7 @@ public final class Replica {
 
     /** Acts on a peer's message, or returns why not, having changed nothing. */
     public @Nullable Rejection receive(Verified verified) {
-        Peer from = verified.from();
-        if (distrusts(from.node(), from.keyRank())) {
-            return Rejection.EQUIVOCATION;
-        }
-        return switch (verified.message()) {
-            case Ack ack -> onAck(from.node(), ack);
-            case Message.Append append -> fromLeader(from.node(), append.term(), now -> now.onAppend(from, append));
-            case Message.Resign resign -> fromLeader(from.node(), resign.term(), now -> now.onResign(resign));
-            case Message.ShowTerm show -> onShowTerm(from.node(), show);
-            case Message.Canvass canvass -> Voter.onCanvass(this, canvass);
-            case Message.Grant grant -> role instanceof Follower follower ? follower.onGrant(grant) : null;
-            case Message.Probe probe -> {
-                host.send(from.node(), ack(-1, false, probe.id()));
-                yield null;
-            }
-            case Message.AskAttest ask -> checkpoints().onAsk(from.node(), ask.claim());
-            case Message.Attest attest -> checkpoints().onAttest(attest.claim(), attest.seal());
-            case Message.Proven proven -> onProven(proven.checkpoint().claim().position());
-            default -> Rejection.MALFORMED;
-        };
-    }
-
-    private @Nullable Rejection fromLeader(int from, long claimedTerm, Function<Follower, @Nullable Rejection> action) {
-        if (claimedTerm != term) {
-            return wrongTerm(from, claimedTerm);
-        }
-        return role instanceof Follower follower && leader() == from ? action.apply(follower) : Rejection.NOT_LEADER;
-    }
-
-    /** Shows a sender that is behind the proof that it lacks. */
-    Rejection wrongTerm(int from, long claimedTerm) {
-        TermProof proof = promise.proof();
-        if (claimedTerm > term || proof == null) {
-            return Rejection.UNPROVEN_TERM;
-        }
-        host.send(from, new Message.ShowTerm(shard, 0, proof));
-        return Rejection.STALE_TERM;
-    }
-
-    private @Nullable Rejection onAck(int from, Ack ack) {
-        if (ack.term() != term) {
-            return wrongTerm(from, ack.term());
-        }
-        Position synced = ack.synced();
-        boolean ofThisTerm = synced.term() == term;
-        boolean ahead = synced.index() > chain.lastIndex();
-        boolean news = synced.index() > chain.committedIndex();
-        boolean held = (news || role instanceof Leader) && chain.holds(synced);
-        if (role instanceof Leader leading) {
-            if (ofThisTerm && !held) {
-                leading.resend(from, ack, false);
-                return Rejection.FALSE_ACK;
-            }
-            leading.onAck(from, ack, held);
-        } else if (ofThisTerm && news && !ahead && !held && chain.lastTerm() == term) {
-            return Rejection.FALSE_ACK;
-        }
-        if (ofThisTerm && news && tally.isMember(from)) {
-            if (held) {
-                tally.matched(from, synced.index(), ack.voice());
-                deriveCommit();
-            } else if (ahead) {
-                tally.ahead(from, ack);
-            }
-        }
-        if (ack.echo() != 0 && reads != null) {
-            reads.onEcho(from, ack);
-        }
-        return null;
-    }
-
-    private @Nullable Rejection onShowTerm(int from, Message.ShowTerm show) {
-        long shown = show.proof().ballot().term();
-        Rejection rejection = shown < term ? wrongTerm(from, shown) : learn(show.proof());
-        if (rejection == null && leader() == from && role instanceof Follower follower) {
-            follower.onProbe(show.sent());
-        }
-        return rejection;
-    }
-
-    /** Moves to a proof's term, or learns who leads this one. */
-    @Nullable
-    Rejection learn(TermProof proof) {
-        Ballot ballot = proof.ballot();
-        if (ballot.term() < term || (ballot.term() == term && (leader() != 0 || !ballot.binding()))) {
-            return null;
-        }
-        // Pre-votes for the next term can be cast before the newest roster reaches the voters. Those who took them
-        // can never come back, so this replica must follow.
-        boolean mayBeOlder = !ballot.binding() && ballot.term() == chain.committed().term() + 1;
-        Rejection rejection = mayBeOlder ? null : Succession.checkElectors(chain.committedRoster(), proof);
-        if (rejection == null) {
-            adopt(proof, ballot.term() == term ? promise.votedFor() : 0);
-            become(new Follower(this, null));
-        }
-        return rejection;
+        return Inbox.receive(this, verified);
     }
 
     void adopt(TermProof proof, int votedFor) {
@@ -189,25 +87,30 @@ public final class Replica {
         observer.changed();
     }
 
-    private @Nullable Rejection onProven(Position position) {
-        if (position.index() <= chain.lastIndex() && chain.holds(position)) {
-            commit(position.index());
-        }
-        return null;
-    }
-
     /** Adds a checked run to the log. */
     void append(Run run) {
         // A seat that was only in the entries being replaced was never another's to take.
         Chain.Reign before = chain.reignAt(run.first().index() - 1);
         boolean replaces = run.first().index() <= chain.lastIndex();
-        chain.append(run, this);
+        chain.append(run);
+        store(run);
         if (replaces || run.first().body() instanceof Control) {
             tally = replaces ? new Tally(chain, host.peers()) : tally.reseated();
             seat.rosterChanged(before.roster());
         }
         tally.catchUp();
         deriveCommit();
+    }
+
+    private void store(Run run) {
+        Position end = chain.last();
+        int cuts = chain.cuts();
+        host.append(run);
+        host.afterSync(shard, () -> {
+            if (chain.markSynced(end, cuts)) {
+                synced();
+            }
+        });
     }
 
     /**
@@ -241,11 +144,11 @@ public final class Replica {
         }
     }
 
-    private void deriveCommit() {
+    void deriveCommit() {
         commit(tally.committable());
     }
 
-    private void commit(long index) {
+    void commit(long index) {
         if (chain.commit(index)) {
             observer.committed(chain.committed());
             reviewWaiting();
@@ -265,7 +168,7 @@ public final class Replica {
         }
     }
 
-    private Checkpoints checkpoints() {
+    Checkpoints checkpoints() {
         if (checkpoints == null) {
             checkpoints = new Checkpoints(this);
         }
@@ -439,6 +342,15 @@ public final class Replica {
 
     Role role() {
         return role;
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    @Nullable
+    ReadRounds reads() {
+        return reads;
     }
 
     Quorum quorum() {

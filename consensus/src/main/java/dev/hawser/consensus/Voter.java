@@ -22,10 +22,10 @@ final class Voter {
         }
         long provenTerm = ballot.binding() ? ballot.term() : ballot.term() - 1;
         if (provenTerm < replica.term()) {
-            return replica.wrongTerm(ballot.candidate(), provenTerm);
+            return Terms.refuse(replica, ballot.candidate(), provenTerm);
         }
         TermProof basis = canvass.basis() != null ? canvass.basis() : canvass.tipTerm();
-        Rejection rejection = basis == null ? null : replica.learn(basis);
+        Rejection rejection = basis == null ? null : Terms.learn(replica, basis);
         if (rejection != null || !(replica.role() instanceof Follower follower) || !deserves(replica, canvass)) {
             return rejection;
         }

@@ -1,0 +1,103 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.gate.Peer;
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.message.Message;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each message against a replica's term and log, and hands it to the part that acts on it. */
+final class Inbox {
+    private Inbox() {}
+
+    static @Nullable Rejection receive(Replica replica, Verified verified) {
+        Peer from = verified.from();
+        if (replica.distrusts(from.node(), from.keyRank())) {
+            return Rejection.EQUIVOCATION;
+        }
+        return switch (verified.message()) {
+            case Message.Ack ack -> onAck(replica, from.node(), ack);
+            case Message.Append append -> fromLeader(replica, from.node(), append.term(),
+                    follower -> follower.onAppend(from, append));
+            case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
+                    follower -> follower.onResign(resign));
+            case Message.ShowTerm show -> onShowTerm(replica, from.node(), show);
+            case Message.Canvass canvass -> Voter.onCanvass(replica, canvass);
+            case Message.Grant grant -> replica.role() instanceof Follower follower ? follower.onGrant(grant) : null;
+            case Message.Probe probe -> {
+                replica.host.send(from.node(), replica.ack(-1, false, probe.id()));
+                yield null;
+            }
+            case Message.AskAttest ask -> replica.checkpoints().onAsk(from.node(), ask.claim());
+            case Message.Attest attest -> replica.checkpoints().onAttest(attest.claim(), attest.seal());
+            case Message.Proven proven -> onProven(replica, proven.checkpoint().claim().position());
+            default -> Rejection.MALFORMED;
+        };
+    }
+
+    private static @Nullable Rejection fromLeader(Replica replica, int from, long claimedTerm,
+            Function<Follower, @Nullable Rejection> action) {
+        if (claimedTerm != replica.term()) {
+            return Terms.refuse(replica, from, claimedTerm);
+        }
+        return replica.role() instanceof Follower follower && replica.leader() == from
+                ? action.apply(follower)
+                : Rejection.NOT_LEADER;
+    }
+
+    private static @Nullable Rejection onAck(Replica replica, int from, Message.Ack ack) {
+        long term = replica.term();
+        if (ack.term() != term) {
+            return Terms.refuse(replica, from, ack.term());
+        }
+        Chain chain = replica.chain;
+        Position synced = ack.synced();
+        boolean ofThisTerm = synced.term() == term;
+        boolean ahead = synced.index() > chain.lastIndex();
+        boolean news = synced.index() > chain.committedIndex();
+        boolean held = (news || replica.leads()) && chain.holds(synced);
+        if (replica.role() instanceof Leader leading) {
+            if (ofThisTerm && !held) {
+                leading.resend(from, ack, false);
+                return Rejection.FALSE_ACK;
+            }
+            leading.onAck(from, ack, held);
+        } else if (ofThisTerm && news && !ahead && !held && chain.lastTerm() == term) {
+            return Rejection.FALSE_ACK;
+        }
+        Tally tally = replica.tally();
+        if (ofThisTerm && news && tally.isMember(from)) {
+            if (held) {
+                tally.matched(from, synced.index(), ack.voice());
+                replica.deriveCommit();
+            } else if (ahead) {
+                tally.ahead(from, ack);
+            }
+        }
+        ReadRounds reads = replica.reads();
+        if (ack.echo() != 0 && reads != null) {
+            reads.onEcho(from, ack);
+        }
+        return null;
+    }
+
+    private static @Nullable Rejection onShowTerm(Replica replica, int from, Message.ShowTerm show) {
+        long shown = show.proof().ballot().term();
+        Rejection rejection = shown < replica.term()
+                ? Terms.refuse(replica, from, shown)
+                : Terms.learn(replica, show.proof());
+        if (rejection == null && replica.leader() == from && replica.role() instanceof Follower follower) {
+            follower.onProbe(show.sent());
+        }
+        return rejection;
+    }
+
+    private static @Nullable Rejection onProven(Replica replica, Position position) {
+        if (replica.chain.holds(position)) {
+            replica.commit(position.index());
+        }
+        return null;
+    }
+}

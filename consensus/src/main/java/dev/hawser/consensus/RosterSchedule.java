@@ -1,0 +1,89 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.quorum.Roster;
+import java.util.function.IntPredicate;
+
+/** Decides when a leader takes its roster a step towards the directory's, and reports a move that has finished. */
+final class RosterSchedule {
+    private final Replica replica;
+    private final Leader leader;
+    private final Host host;
+    private final Chain chain;
+    private boolean reviewLater;
+    private long plannedAtVersion = -1;
+    private long orderSeenAt;
+    private long plannedWithKey;
+    private long reportedAt;
+
+    RosterSchedule(Replica replica, Leader leader) {
+        this.replica = replica;
+        this.leader = leader;
+        host = replica.host;
+        chain = replica.chain;
+        reportedAt = host.now() - host.timing().patience();
+    }
+
+    static boolean isMoving(Replica replica) {
+        return replica.chain.roster().generation() != replica.host.membership().orderedGeneration(replica.shard);
+    }
+
+    /** The roster to write now, which is the current one if there is nothing to change. */
+    Roster next() {
+        return new RosterPlanner(replica, leader::feeder, mayStep()).next();
+    }
+
+    /** Called on each tick. */
+    boolean isStepDue() {
+        long version = host.membership().changedAt(replica.shard);
+        if (version != plannedAtVersion) {
+            plannedAtVersion = version;
+            orderSeenAt = host.now();
+            reviewLater = true;
+        }
+        if (plannedWithKey != host.keyRank() || !chain.rosterIsCommitted() || isMoving(replica)) {
+            plannedWithKey = host.keyRank();
+            reviewLater = true;
+        }
+        if (!reviewLater || !mayStep()) {
+            return false;
+        }
+        Roster next = next();
+        reviewLater = !next.equals(chain.roster());
+        return reviewLater && (startsUnhurriedCopy(next) ? host.mayStartCopy() : host.mayStartChore());
+    }
+
+    private boolean mayStep() {
+        return leader.takesProposals() && chain.rosterIsCommitted() && orderIsKnown();
+    }
+
+    /**
+     * A member refuses a roster whose order it lacks, and with it every later entry. So a step waits for a majority to
+     * have stored the order, and briefly for the others. The directory's own members learn orders from its commits, so
+     * without that majority a step could block its own publication for good.
+     */
+    private boolean orderIsKnown() {
+        Peers peers = host.peers();
+        long version = host.membership().changedAt(replica.shard);
+        IntPredicate knows = node -> peers.hasDirectory(node, version);
+        return version == plannedAtVersion && replica.quorum().isMajority(knows)
+                && (host.now() - orderSeenAt > host.timing().retry()
+                        || replica.quorum().isEveryone(node -> knows.test(node) || !peers.healthy(node)));
+    }
+
+    private boolean startsUnhurriedCopy(Roster next) {
+        return next.members().size() > chain.roster().members().size()
+                && replica.quorum().isEveryone(host.peers()::healthy);
+    }
+
+    void reportSettled() {
+        if (chain.committedRoster().generation() > host.membership().settledGeneration(replica.shard)
+                && host.now() - reportedAt >= host.timing().patience() / 2) {
+            reportedAt = host.now();
+            replica.checkpoint(chain.committed(), checkpoint -> {
+                if (checkpoint != null) {
+                    replica.observer.settled(checkpoint);
+                }
+            });
+        }
+    }
+}

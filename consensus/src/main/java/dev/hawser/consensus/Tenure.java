@@ -1,0 +1,98 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Voice;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader goes: at once if it has lost its quorum, or by a hand-over if another would lead better. */
+final class Tenure {
+    private final Replica replica;
+    private final Leader leader;
+    private final Host host;
+    private final long electedAt;
+    private long quorateAt;
+    private long handOverAt;
+
+    Tenure(Replica replica, Leader leader) {
+        this.replica = replica;
+        this.leader = leader;
+        host = replica.host;
+        electedAt = host.now();
+        quorateAt = electedAt;
+        handOverAt = electedAt;
+    }
+
+    boolean isOver() {
+        return !hasQuorum() || isOutdone(host.peers()::healthy);
+    }
+
+    /** Check-quorum. A restarted member still counts if everyone is here, since admitting it will then commit. */
+    private boolean hasQuorum() {
+        Peers peers = host.peers();
+        Quorum quorum = replica.quorum();
+        if (!quorum.isMajority(peers::reachable)) {
+            return false;
+        }
+        if (quorum.confirms(this::reachableVoice, peers)) {
+            quorateAt = host.now();
+        }
+        boolean hopeful = quorum.isEveryone(peers::reachable) || host.now() - electedAt < host.timing().patience();
+        return host.now() - quorateAt < (hopeful ? host.timing().patience() * 4 : host.timing().failure());
+    }
+
+    private @Nullable Voice reachableVoice(int node) {
+        Feeder feeder = leader.feeder(node);
+        return feeder == null ? replica.voice() : host.peers().reachable(node) ? feeder.voice() : null;
+    }
+
+    private boolean isOutdone(IntPredicate fit) {
+        return !fit.test(host.self()) && replica.quorum().isMajority(fit);
+    }
+
+    /**
+     * Leadership returns to the preferred member when that one is fit, and leaves one that is slow or moving out.
+     *
+     * @param successor the member that a hand-over is already waiting for, or 0
+     */
+    void considerHandOver(int successor) {
+        boolean slow = isOutdone(host.peers()::prompt);
+        if (successor == 0) {
+            int chosen = chooseSuccessor(slow);
+            if (chosen != 0 && host.mayStartChore()) {
+                handOverAt = host.now();
+                leader.startHandOver(chosen);
+            }
+        } else if (host.now() - handOverAt > host.timing().retry()) {
+            if (slow) {
+                leader.resign(successor);
+            } else {
+                leader.giveUpHandOver();
+            }
+        }
+    }
+
+    /** Returns 0 to stay. */
+    private int chooseSuccessor(boolean slow) {
+        Roster roster = replica.chain.roster();
+        List<Integer> preferred = roster.joint() ? roster.incoming() : roster.voters();
+        if ((preferred.getFirst() == host.self() && !slow) || !leader.isReady()
+                || !replica.chain.rosterIsCommitted()) {
+            return 0;
+        }
+        boolean leaving = slow || !preferred.contains(host.self());
+        if (host.now() - handOverAt < (leaving ? host.timing().failure() : host.timing().patience())
+                || (RosterSchedule.isMoving(replica) && !leaving)) {
+            return 0;
+        }
+        boolean anyWillDo = !preferred.contains(host.self()) && preferred.stream().noneMatch(host.peers()::prompt);
+        for (int node : leaving ? preferred : preferred.subList(0, 1)) {
+            Feeder feeder = leader.feeder(node);
+            if (feeder != null && feeder.isFit() && (anyWillDo || host.peers().prompt(node))) {
+                return node;
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.TermProof;
+import org.jspecify.annotations.Nullable;
+
+/** How a replica comes to its term: only ever by a proof. */
+final class Terms {
+    private Terms() {}
+
+    /** The promise to start with. After damage the saved one may be older than the log, which has the better proof. */
+    static Promise recover(Promise saved, Chain chain) {
+        Control newest = chain.reign().control();
+        if (newest == null || chain.lastTerm() < saved.term()) {
+            return saved;
+        }
+        return new Promise(newest.proof(), chain.lastTerm() == saved.term() ? saved.votedFor() : 0, saved.blank());
+    }
+
+    /** Moves to a proof's term, or learns who leads this one. */
+    static @Nullable Rejection learn(Replica replica, TermProof proof) {
+        Ballot ballot = proof.ballot();
+        long term = replica.term();
+        if (ballot.term() < term || (ballot.term() == term && (replica.leader() != 0 || !ballot.binding()))) {
+            return null;
+        }
+        // Pre-votes for the next term can be cast before the newest roster reaches the voters. Those who took them
+        // can never come back, so this replica must follow.
+        boolean mayBeOlder = !ballot.binding() && ballot.term() == replica.chain.committed().term() + 1;
+        Rejection rejection = mayBeOlder ? null : Succession.checkElectors(replica.chain.committedRoster(), proof);
+        if (rejection == null) {
+            replica.adopt(proof, ballot.term() == term ? replica.promise().votedFor() : 0);
+            replica.become(new Follower(replica, null));
+        }
+        return rejection;
+    }
+
+    /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */
+    static Rejection refuse(Replica replica, int from, long claimedTerm) {
+        TermProof proof = replica.promise().proof();
+        if (claimedTerm > replica.term() || proof == null) {
+            return Rejection.UNPROVEN_TERM;
+        }
+        replica.host.send(from, new Message.ShowTerm(replica.shard, 0, proof));
+        return Rejection.STALE_TERM;
+    }
+}
