@@ -145,7 +145,9 @@ final class Lane {
 
     private void wake() {
         waking = false;
-        if (router.retries.wake(System.nanoTime())) {
+        long now = System.nanoTime();
+        boolean watching = router.hedges.wake(now);
+        if (router.retries.wake(now) || watching) {
             wakeSoon();
         }
     }

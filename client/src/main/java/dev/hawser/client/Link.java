@@ -65,8 +65,9 @@ final class Link implements NodeConnection.Listener {
     private long heardAt;
     private int quietMillis;
     private int unansweredReads;
-    private boolean shunned;
-    private long shunnedAt;
+    /** The id of the last read that was overdue here, until the node answers it; otherwise 0. */
+    private long overdueRead;
+    private long overdueAt;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
     Link(int node, String address, Dialler dialler, Observer observer, Executor loop) {
@@ -137,16 +138,15 @@ final class Link implements NodeConnection.Listener {
         return call;
     }
 
-    /** Such a node is far behind. With no read left waiting there, it would at once look idle again. */
-    void readWasOverdue() {
-        shunned = true;
-        shunnedAt = System.nanoTime();
+    /** Once another node has answered the read, this one would look idle again, however far behind it is. */
+    void readWasOverdue(Call call) {
+        overdueRead = call.id;
+        overdueAt = System.nanoTime();
     }
 
     /** How poor a choice the node is for a read; 0 is best. */
     int readBacklog() {
-        shunned = shunned && System.nanoTime() - shunnedAt < SHUN_NANOS;
-        return shunned ? Integer.MAX_VALUE : unansweredReads;
+        return overdueRead != 0 && System.nanoTime() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
     }
 
     /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
@@ -186,6 +186,9 @@ final class Link implements NodeConnection.Listener {
 
     @Override
     public void replied(long id, Reply reply) {
+        if (id == overdueRead) {
+            overdueRead = 0;
+        }
         Call call = take(id);
         if (call != null) {
             observer.replied(this, call, reply);

@@ -17,6 +17,7 @@ final class Router implements Link.Observer {
 
     final Topology topology;
     final Retries retries;
+    final Hedges hedges;
     private final Lane lane;
     private final Locations locations;
     private final Lookups lookups;
@@ -26,6 +27,7 @@ final class Router implements Link.Observer {
         locations = shared.locations();
         topology = new Topology(shared, loop, this);
         retries = new Retries(this::dispatch, lane::wakeSoon);
+        hedges = new Hedges(this::overdue, lane::wakeSoon);
         lookups = new Lookups(lane, shared, topology, this::dispatch);
     }
 
@@ -42,6 +44,7 @@ final class Router implements Link.Observer {
             retries.pause(call);
         } else {
             link.send(call);
+            hedges.sent(call);
         }
     }
 
@@ -101,6 +104,7 @@ final class Router implements Link.Observer {
             return;
         }
         call.attemptEnded(link, true);
+        hedges.answered(call, System.nanoTime());
         if (reply instanceof Reply.Routes routes) {
             topology.hear(link.node(), routes);
         } else if (reply instanceof Reply.Located located && call.request instanceof Request.Locate locate) {
@@ -191,7 +195,7 @@ final class Router implements Link.Observer {
         if (link.equals(call.active) && call.pinned == 0 && call.repeatable()) {
             call.abandonActive();
             if (call.request instanceof Request.Read) {
-                link.readWasOverdue();
+                link.readWasOverdue(call);
             }
             if (call.setback == null) {
                 call.setback = link.setback();

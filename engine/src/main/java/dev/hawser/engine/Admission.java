@@ -1,8 +1,9 @@
 package dev.hawser.engine;
 
 import dev.hawser.protocol.log.Id128;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Bounds the work that clients have in flight, and refuses overload before it costs anything. Past a quarter of the
@@ -10,13 +11,11 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * Thread-safe.
  */
 final class Admission {
-    /** Tenants share slots by their secret ids, so memory is fixed and nobody can choose a neighbour. */
-    private static final int SLOTS = 1024;
-
     private final long least;
     private volatile long limit;
     private final AtomicLong total = new AtomicLong();
-    private final AtomicLongArray bySlot = new AtomicLongArray(SLOTS);
+    /** Only tenants with work in flight, so the bound on that bounds this. */
+    private final Map<Id128, Long> byTenant = new ConcurrentHashMap<>();
 
     /** However low the limit is set, tenants with little in flight are let in up to {@code least} in all. */
     Admission(long limit, long least) {
@@ -26,12 +25,11 @@ final class Admission {
 
     boolean enter(Id128 tenant, long cost) {
         long used = total.get();
-        long own = bySlot.get(slot(tenant));
-        if (used >= Math.max(limit, least) || (used > limit / 4 && own > Math.max(limit - used, limit / 4) / 4)) {
+        if (used >= Math.max(limit, least)
+                || (used > limit / 4 && byTenant.getOrDefault(tenant, 0L) > Math.max(limit - used, limit / 4) / 4)) {
             return false;
         }
-        total.addAndGet(cost);
-        bySlot.addAndGet(slot(tenant), cost);
+        add(tenant, cost);
         return true;
     }
 
@@ -44,11 +42,11 @@ final class Admission {
     }
 
     void leave(Id128 tenant, long cost) {
-        total.addAndGet(-cost);
-        bySlot.addAndGet(slot(tenant), -cost);
+        add(tenant, -cost);
     }
 
-    private static int slot(Id128 tenant) {
-        return (int) tenant.low() & (SLOTS - 1);
+    private void add(Id128 tenant, long cost) {
+        total.addAndGet(cost);
+        byTenant.merge(tenant, cost, (held, more) -> held + more == 0 ? null : held + more);
     }
 }

@@ -163,6 +163,8 @@ final class Appends {
             proposed.add(append);
             proposedBytes += draft.weight();
             set.proposals.add(append);
+            append.proposedAt = loop.now();
+            set.fairQueue.proposed(draft.tenantId(), draft.weight());
         }
     }
 
@@ -211,6 +213,7 @@ final class Appends {
         PendingAppend append = proposed.removeFirst();
         proposedBytes -= append.draft.weight();
         set.proposals.remove(append);
+        set.fairQueue.ended(append.draft.tenantId(), append.draft.weight(), loop.now() - append.proposedAt);
         return append;
     }
 

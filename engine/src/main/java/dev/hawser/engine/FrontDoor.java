@@ -49,7 +49,7 @@ final class FrontDoor {
         this.shards = shards;
         directory = loop.directory;
         reads = new Reads(shards);
-        appending = new Admission(shards.throttle.limit(loop.now(), 0), 2L * Limits.APPEND_BYTES);
+        appending = new Admission(shards.throttle.limit(loop.now(), 0), Throttle.ASSURED_BYTES);
     }
 
     void tick(boolean diskStill) {
@@ -200,11 +200,11 @@ final class FrontDoor {
             reply.accept(answer);
         }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
         pending.precedents = Precedents.ahead(loop.store, shard, draft);
-        loop.post(new Submission(id, shard, pending));
+        loop.post(new Submission(id, shard, pending, shards.fairQueue));
         return null;
     }
 
-    private record Submission(int id, HostedShard shard, PendingAppend append) implements Errand {
+    private record Submission(int id, HostedShard shard, PendingAppend append, FairQueue queue) implements Errand {
         @Override
         public void announce(Prefetch prefetch) {
             prefetch.want(id);
@@ -213,7 +213,7 @@ final class FrontDoor {
 
         @Override
         public void run() {
-            shard.appends.submit(append);
+            queue.submit(append.draft.tenantId(), () -> shard.appends.submit(append));
         }
     }
 

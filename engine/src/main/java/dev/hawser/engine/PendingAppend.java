@@ -21,6 +21,7 @@ final class PendingAppend extends Pending {
     @Nullable
     Precedents precedents;
     long lastVersion;
+    long proposedAt;
     @Nullable
     Position position;
 

@@ -28,6 +28,7 @@ final class ShardSet {
     final Waits waits;
     final Repairs repairs;
     final Throttle throttle;
+    final FairQueue fairQueue;
     final Proposals proposals = new Proposals();
 
     private final AtomicReferenceArray<@Nullable HostedShard> byId;
@@ -49,6 +50,7 @@ final class ShardSet {
         this.repairs = repairs;
         waits = new Waits(loop);
         throttle = new Throttle(loop.settings, loop.now());
+        fairQueue = new FairQueue(loop::now, throttle::targetNanos, loop::later);
         calmTurnAt = loop.now();
         byId = new AtomicReferenceArray<>(loop.directory.shardCount() + 1);
     }
@@ -176,6 +178,7 @@ final class ShardSet {
     }
 
     void eachSecond() {
+        fairQueue.eachSecond();
         repairs.eachSecond(place -> {
             HostedShard shard = get(place.shard());
             if (shard != null) {

@@ -14,6 +14,8 @@ final class Throttle {
     /** How long the quickest append is remembered, so that a disk or network that stays slower becomes the norm. */
     private static final int PERIODS_PER_AGE = 50;
     private static final long LEAST_BYTES = 1 << 20;
+    /** What light tenants may always have in flight together: room for the largest append beside another. */
+    static final long ASSURED_BYTES = 2L * Limits.APPEND_BYTES;
 
     private final long mostBytes;
     private final long toleranceNanos;
@@ -26,7 +28,7 @@ final class Throttle {
     private long quickestOfLastAge = Long.MAX_VALUE;
 
     Throttle(Settings settings, long now) {
-        mostBytes = Math.max(settings.queueBytes() / 3, 2L * Limits.APPEND_BYTES);
+        mostBytes = Math.max(settings.queueBytes() / 3, ASSURED_BYTES);
         // An append waits for up to six pauses between flushes, which is not queueing.
         toleranceNanos = 6_000_000 + 6_000 * settings.maxGatherMicros();
         limit = mostBytes;
@@ -35,6 +37,12 @@ final class Throttle {
 
     void served(long tookNanos) {
         quickest = Math.min(quickest, tookNanos);
+    }
+
+    /** How long an append may take before it shows a queue that a heavy tenant should not add to. */
+    long targetNanos() {
+        long norm = Math.min(quickest, Math.min(quickestOfAge, quickestOfLastAge));
+        return (norm == Long.MAX_VALUE ? 0 : norm) + toleranceNanos / 2;
     }
 
     /** Call it several times a period. */

@@ -1,0 +1,62 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Request;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Finds the token reads that are taking much longer than reads lately do, so that a second replica can be asked. Any
+ * replica can answer one by itself, so the delay is most likely that replica's. When all are slow the wait grows with
+ * them, and an overloaded cluster gets little extra work.
+ */
+final class Hedges {
+    private static final long SOONEST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int TIMES_USUAL = 4;
+    private static final int AVERAGED_READS = 16;
+    /** A longer page is slow for its size, and dear to read twice. */
+    private static final int MOST_EVENTS = 100;
+
+    /** In the order in which they were first sent. */
+    private final ArrayDeque<Call> watched = new ArrayDeque<>();
+    private final BiConsumer<Link, Call> late;
+    private final Runnable needsTimer;
+    private long usualNanos;
+
+    Hedges(BiConsumer<Link, Call> late, Runnable needsTimer) {
+        this.late = late;
+        this.needsTimer = needsTimer;
+    }
+
+    void sent(Call call) {
+        if (call.attempts == 1 && call.active != null && isShortTokenRead(call)) {
+            watched.add(call);
+            needsTimer.run();
+        }
+    }
+
+    void answered(Call call, long now) {
+        if (isShortTokenRead(call)) {
+            usualNanos += (now - call.sentAt - usualNanos) / AVERAGED_READS;
+        }
+    }
+
+    /** Reports the reads that have become late, and returns whether any are still watched. */
+    boolean wake(long now) {
+        long patience = Math.max(SOONEST_NANOS, TIMES_USUAL * usualNanos);
+        for (Call call; (call = watched.peek()) != null; watched.remove()) {
+            Link link = call.active;
+            if (link != null && call.attempts == 1) {
+                if (now - call.sentAt < patience) {
+                    return true;
+                }
+                late.accept(link, call);
+            }
+        }
+        return false;
+    }
+
+    private static boolean isShortTokenRead(Call call) {
+        return call.request instanceof Request.Read read && read.token() != null && read.limit() <= MOST_EVENTS;
+    }
+}

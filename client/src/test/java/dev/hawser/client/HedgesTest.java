@@ -1,0 +1,49 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HedgesTest {
+    private static final long MILLI = 1_000_000;
+
+    private final List<Call> late = new ArrayList<>();
+    private final Hedges hedges = new Hedges((link, call) -> late.add(call), () -> {});
+
+    private Call send(int limit, String token) {
+        Call call = new Call(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, 0, reply -> {});
+        call.active = new Link(1, "", null, null, null);
+        call.attempts = 1;
+        hedges.sent(call);
+        return call;
+    }
+
+    @Test
+    void onlyAShortTokenReadThatIsStillUnansweredIsLate() {
+        send(1, null);
+        send(1000, "token");
+        send(1, "token").active = null;
+        Call waiting = send(1, "token");
+        assertTrue(hedges.wake(MILLI));
+        assertEquals(List.of(), late);
+        assertFalse(hedges.wake(10 * MILLI));
+        assertEquals(List.of(waiting), late);
+    }
+
+    @Test
+    void whenEveryReadIsSlowNoneIsLate() {
+        for (int i = 0; i < 50; i++) {
+            Call call = send(1, "token");
+            call.active = null;
+            hedges.answered(call, 40 * MILLI);
+        }
+        send(1, "token");
+        assertTrue(hedges.wake(80 * MILLI));
+        assertEquals(List.of(), late);
+    }
+}
