@@ -73,9 +73,11 @@ public sealed interface Request {
 
     /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
     record Call(String key, String operation, byte[] body) implements Request {
-        private static final List<String> QUERIES = List.of("directory", "genesis", "receipt");
+        private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
+                "directory-mark", "genesis",
+                "outcome", "tenants", "credentials", "audit", "next-keys", "receipt");
 
-        /** Whether it changes nothing and any node can answer it, so that it may be sent again to another. */
+        /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {
             return QUERIES.contains(operation);
         }

@@ -67,7 +67,7 @@ final class Call {
 
     /** Whether it is safe to send again when an attempt may have run. Event ids make an append so. */
     boolean repeatable() {
-        return !(request instanceof Request.Call call) || (call.isQuery() && pinned == 0);
+        return !(request instanceof Request.Call call) || call.isQuery();
     }
 
     /** How long a healthy node may keep the request on purpose. */

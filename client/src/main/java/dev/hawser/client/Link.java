@@ -112,9 +112,11 @@ final class Link implements NodeConnection.Listener {
 
     void send(Call call) {
         NodeConnection open = connection;
-        if (open == null) {
+        if (open == null || !open.isOpen()) {
             awaitingConnection.add(call);
-            dial();
+            if (open == null) {
+                dial();
+            }
             return;
         }
         call.active = this;
@@ -205,6 +207,7 @@ final class Link implements NodeConnection.Listener {
         unansweredReads = 0;
         unanswered = new LongObjectHashMap<>();
         calls.forEach(call -> observer.lost(this, call));
+        rerouteAwaiting();
     }
 
     private boolean heard(NodeConnection open) {

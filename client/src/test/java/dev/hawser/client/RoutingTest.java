@@ -194,6 +194,35 @@ class RoutingTest extends ClientFixture {
         assertEquals(2, client.append("t", "s", event("b")).version());
     }
 
+    /** Node 1 shows a new key from now on, and one node has said that the old one is retired. */
+    private void rotateNodeOne() {
+        cluster.node(1).useKey(2);
+        cluster.node(1).keyFloor = 2;
+        cluster.routesVersion = 2;
+        client.atNode(2).routes();
+    }
+
+    @Test
+    void aQueryOnAConnectionThatARotationClosesIsAskedAgain() throws InterruptedException {
+        cluster.script = (node, request) -> request instanceof Request.Call ? MockCluster.SILENCE : null;
+        CompletableFuture<byte[]> status = client.callAsync(1, "status", new byte[0]);
+        await(() -> !cluster.got(Request.Call.class).isEmpty());
+        cluster.node(1).loop.submit(() -> cluster.script = (node, request) -> null).syncUninterruptibly();
+        rotateNodeOne();
+        client.atNode(3).routes();
+        assertArrayEquals(new byte[]{1}, status.join());
+    }
+
+    @Test
+    void anOperationIsNotSentOnAConnectionThatARotationHasJustClosed() {
+        try (HawserClient local = HawserClient.connect(cluster.profile(2), PATIENT.withRoutes(cluster::routes))) {
+            local.call(1, "vouch", new byte[0]);
+            rotateNodeOne();
+            assertArrayEquals(new byte[]{1}, local.call(1, "vouch", new byte[0]));
+        }
+        assertEquals(List.of(1, 1), cluster.got(Request.Call.class));
+    }
+
     /** Node 4 holds no shard. Its routes have the highest version there is, and name only itself and two fictions. */
     private void letNodeFourLie() {
         List<Reply.NodeRoute> nodes = IntStream.of(4, 5, 6)
