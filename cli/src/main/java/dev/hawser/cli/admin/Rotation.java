@@ -52,7 +52,7 @@ final class Rotation {
                 Authority.hostsOf(node.spec()));
     }
 
-    /** Orders a new key for each of the nodes that answers. The others stay among those that remain. */
+    /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
     void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
         Map<Integer, PublicKeys> next = Admin.await(admin.calls().callEach(
                 nodes.stream().filter(status.reports()::containsKey).toList(), "next-keys", PublicKeys::decode))
@@ -66,6 +66,7 @@ final class Rotation {
                 unissued.add(id);
             } else {
                 IssuedKey issued = issue(admin, authority, node, report.keyRank(), keys);
+                unissued.remove(id);
                 goals.put(id, issued.rank());
                 changes.add(new Change.IssueKey(issued));
             }
@@ -89,6 +90,8 @@ final class Rotation {
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
         while (true) {
             ClusterStatus status = admin.status();
+            List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
+            start(status, late);
             Topology topology = status.topology();
             List<Integer> nodes = goals.entrySet().stream()
                     .filter(goal -> topology.node(goal.getKey()).keyFloor() < goal.getValue()).map(Map.Entry::getKey)
@@ -96,7 +99,7 @@ final class Rotation {
             List<Integer> shards = status.shardsHonouringOldKeys(goals::containsKey);
             terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size()
                     + " nodes; " + Names.count(shards.size(), "shard") + " yet to retire old ones");
-            if ((nodes.isEmpty() && shards.isEmpty()) || !deadline.pause()) {
+            if ((late.isEmpty() && nodes.isEmpty() && shards.isEmpty()) || !deadline.pause()) {
                 return new Remaining(Stream.concat(nodes.stream(), unissued.stream()).sorted().toList(), shards);
             }
         }

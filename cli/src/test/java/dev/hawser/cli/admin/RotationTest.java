@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,9 @@ class RotationTest {
     @Test
     void keysRotateAndAreRevokedUnderLoad() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
+            // A node that fails to give its next keys is asked again.
+            AtomicBoolean asked = new AtomicBoolean();
+            cluster.misreport(3, "next-keys", keys -> asked.getAndSet(true) ? keys : new byte[0]);
             cluster.ok("keys rotate --all");
             cluster.ok("keys rotate --node 2");
             assertEquals(List.of(2, 3, 2, 2, 2), epochs(cluster));

@@ -17,7 +17,9 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -34,6 +36,7 @@ public final class AdminClient {
     static final String CREDENTIALS = "credentials";
     static final String AUDIT = "audit";
     private static final int MANY = 1 << 20;
+    private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
     private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(20);
@@ -46,10 +49,21 @@ public final class AdminClient {
 
     /** Asks every node for its report. It fails only if no node gives the directory. */
     public CompletableFuture<ClusterStatus> status() {
-        return directoryAt(0).thenCompose(this::statusAfter);
+        return directoryAt(0).thenCompose(this::statusAfter).thenCompose(this::lookAgain);
     }
 
-    /** The same, but it fetches the directory only if some node has a later one than {@code known}. */
+    /** Reports are of different moments, so a shard whose leader changed between two of them seems to have none. */
+    private CompletableFuture<ClusterStatus> lookAgain(ClusterStatus first) {
+        Set<Integer> nodes = first.nodesOfLeaderlessShards();
+        if (nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(first);
+        }
+        return CompletableFuture
+                .supplyAsync(() -> nodes, CompletableFuture.delayedExecutor(ELECTION_MILLIS, TimeUnit.MILLISECONDS))
+                .thenCompose(this::reports).thenApply(later -> first.withSecondLook(later.given()));
+    }
+
+    /** For polling: it asks each node once, and fetches the directory only if one has a later one than {@code known}. */
     public CompletableFuture<ClusterStatus> statusAfter(DirectoryView known) {
         return reports(members(known.topology())).thenCompose(first -> newest(known, first.given().values().stream()
                 .collect(Collectors.toMap(NodeStatus::node, NodeStatus::directoryVersion)))

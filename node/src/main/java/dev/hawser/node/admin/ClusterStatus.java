@@ -25,10 +25,27 @@ public final class ClusterStatus {
         Topology topology = directory.topology();
         shards = topology.shards().mapToObj(shard -> new ShardStatus(shard, topology.placement(shard), new TreeMap<>()))
                 .toList();
-        reports.forEach((node, report) -> report.replicas().stream()
-                .filter(replica -> topology.hasShard(replica.shard())
+        enter(reports, _ -> true);
+    }
+
+    private void enter(Map<Integer, NodeStatus> told, IntPredicate wantedShards) {
+        Topology topology = topology();
+        told.forEach((node, report) -> report.replicas().stream()
+                .filter(replica -> topology.hasShard(replica.shard()) && wantedShards.test(replica.shard())
                         && topology.placement(replica.shard()).hosts(node))
                 .forEach(replica -> shard(replica.shard()).replicas().put(node, replica)));
+    }
+
+    Set<Integer> nodesOfLeaderlessShards() {
+        return shards.stream().filter(ShardStatus::lacksOnlyALeader)
+                .flatMap(shard -> shard.replicas().keySet().stream()).collect(Collectors.toSet());
+    }
+
+    /** Takes later reports for the shards that lacked only a leader. The others have been seen to serve. */
+    ClusterStatus withSecondLook(Map<Integer, NodeStatus> later) {
+        ClusterStatus second = new ClusterStatus(directory, reports, silent);
+        second.enter(later, id -> shard(id).lacksOnlyALeader());
+        return second;
     }
 
     public DirectoryView directory() {

@@ -52,6 +52,10 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return leader() != 0 && (leader == null || leader.writable()) && survivesWithout(Set.of());
     }
 
+    boolean lacksOnlyALeader() {
+        return !serving() && survivesWithout(Set.of());
+    }
+
     /** Whether a majority of sure members, of those that answered, is left without these nodes. */
     public boolean survivesWithout(Set<Integer> nodes) {
         return electorates().stream().allMatch(voters -> voters.stream()

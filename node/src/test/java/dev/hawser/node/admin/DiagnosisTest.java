@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class DiagnosisTest {
     private final Map<Integer, Standing> standings = new HashMap<>();
     private final Set<Integer> down = new HashSet<>();
+    private long term = 1;
     private Topology topology = topology(5, 8);
 
     private static Topology topology(int nodes, int shards) {
@@ -47,7 +48,7 @@ class DiagnosisTest {
                 List<Integer> voters = topology.placement(shard).current();
                 List<Integer> able = voters.stream().filter(sure).toList();
                 int leader = able.size() > voters.size() / 2 ? able.getFirst() : 0;
-                return new ReplicaStatus(shard, leader, 1, standings.getOrDefault(node.id(), Standing.SURE),
+                return new ReplicaStatus(shard, leader, term, standings.getOrDefault(node.id(), Standing.SURE),
                         leader == node.id(), Roster.founding(voters), 1, 1);
             }).toList();
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, List.of(),
@@ -67,6 +68,23 @@ class DiagnosisTest {
     void aHealthyClusterHasNoFindings() {
         assertEquals(List.of(), status().findings());
         assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void aLeaderThatChangedBetweenTwoReportsIsNoOutage() {
+        int heir = topology.placement(0).current().get(1);
+        NodeStatus beforeItLed = status().reports().get(heir);
+        term++;
+        restart(Standing.UNSURE, topology.placement(0).current().getFirst());
+        ClusterStatus after = status();
+        Map<Integer, NodeStatus> mixed = new HashMap<>(after.reports());
+        mixed.put(heir, beforeItLed);
+        ClusterStatus first = new ClusterStatus(after.directory(), mixed, Map.of());
+
+        assertFalse(first.shard(0).serving());
+        assertTrue(first.nodesOfLeaderlessShards().contains(heir));
+        assertFalse(first.withSecondLook(mixed).shard(0).serving());
+        assertEquals(after.findings(), first.withSecondLook(after.reports()).findings());
     }
 
     @Test
