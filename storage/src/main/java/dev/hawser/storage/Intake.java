@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that the event loop has made and the {@link Recorder} has not had yet. The loop only queues them. The log's
@@ -15,8 +16,26 @@ import java.util.concurrent.atomic.AtomicLongArray;
 final class Intake {
     static final int NO_SHARD = Integer.MIN_VALUE;
 
-    /** {@code bytesThrough} counts this change and all before it. */
-    private record Change(long number, int shard, boolean isCommit, long bytesThrough, Runnable effect) {}
+    private static final class Change {
+        final long number;
+        final int shard;
+        final boolean isCommit;
+        /** Counts this change and all before it. */
+        final long bytesThrough;
+        /** Null once it has been applied. */
+        volatile @Nullable Runnable effect;
+        /** The change before it with the same slot in {@link #newest}, until that has left the queue. */
+        volatile @Nullable Change earlier;
+
+        Change(long number, int shard, boolean isCommit, long bytesThrough, Runnable effect, @Nullable Change earlier) {
+            this.number = number;
+            this.shard = shard;
+            this.isCommit = isCommit;
+            this.bytesThrough = bytesThrough;
+            this.effect = effect;
+            this.earlier = earlier;
+        }
+    }
 
     /** A ticket, and the address that the log must have synced for it. */
     private record Flush(long ticket, long address) {}
@@ -25,8 +44,8 @@ final class Intake {
     private final DiskState state;
     private final Runnable onSynced;
     private final Queue<Change> waiting = new ConcurrentLinkedQueue<>();
-    /** For each shard, the numbers of its newest change and of its newest commit. Shards may share a pair. */
-    private final AtomicLongArray newest;
+    /** Each shard's newest change, so that a lookup need not search the queue. Shards may share a slot. */
+    private final AtomicReferenceArray<@Nullable Change> newest;
     // The event loop sets these.
     private long added;
     private long lastWrite;
@@ -44,7 +63,7 @@ final class Intake {
         this.log = log;
         this.state = state;
         this.onSynced = onSynced;
-        newest = new AtomicLongArray(Integer.highestOneBit(Math.clamp(settings.memtableEvents() / 8, 4, 8192)));
+        newest = new AtomicReferenceArray<>(Integer.highestOneBit(Math.clamp(settings.memtableEvents() / 16, 2, 4096)));
     }
 
     /** A change that adds about so many bytes to the log. */
@@ -59,24 +78,25 @@ final class Intake {
         applyThrough(lastWrite);
     }
 
-    /** A commit writes nothing, so it may overtake other shards' changes. It must do no harm if it is repeated. */
+    /** A commit writes nothing, so it may overtake other shards' changes, and its own shard's earlier commits. */
     void commit(int shard, Runnable effect) {
-        newest.setRelease(pair(shard) + 1, add(shard, true, effect));
+        add(shard, true, effect);
     }
 
     private long add(int shard, boolean isCommit, Runnable effect) {
-        waiting.add(new Change(++added, shard, isCommit, addedBytes.get(), effect));
-        newest.setRelease(pair(shard), added);
+        Change change = new Change(++added, shard, isCommit, addedBytes.get(), effect, newest.get(slot(shard)));
+        waiting.add(change);
+        newest.setRelease(slot(shard), change);
         return added;
     }
 
-    private int pair(int shard) {
-        return 2 * shard & (newest.length() - 1);
+    private int slot(int shard) {
+        return shard & (newest.length() - 1);
     }
 
     long flush() {
         if (requested < lastWrite) {
-            requested = lastWrite;
+            requested = added; // The commits too, or the reads that follow them would have to apply them.
             log.wake();
         }
         return lastWrite;
@@ -120,29 +140,36 @@ final class Intake {
 
     /** Any thread. Applies all of a shard's changes so far. */
     void settle(int shard) {
-        settle(shard, newest.get(pair(shard)));
+        settleWrites(shard, newest.get(slot(shard)));
+        settleCommits(shard);
     }
 
     /** Any thread. Applies as much as a question about the shard's committed entries needs. */
     void settleCommits(int shard) {
-        settle(shard, newest.get(pair(shard) + 1));
-    }
-
-    private void settle(int shard, long number) {
-        if (number <= applied) {
-            return;
-        }
-        synchronized (this) {
-            for (Change change : waiting) {
-                if (change.number > number) {
-                    return;
-                } else if (change.shard == shard && change.isCommit) {
-                    apply(change);
-                } else if (change.shard == shard) {
-                    applyThrough(change.number);
-                }
+        Change commit = queued(shard, true, newest.get(slot(shard)));
+        if (commit != null && commit.effect != null) {
+            settleWrites(shard, commit);
+            synchronized (this) {
+                apply(commit);
             }
         }
+    }
+
+    private void settleWrites(int shard, @Nullable Change through) {
+        Change write = queued(shard, false, through);
+        if (write != null) {
+            applyThrough(write.number);
+        }
+    }
+
+    /** The shard's last commit or write in the queue, looking back from a change. */
+    private @Nullable Change queued(int shard, boolean isCommit, @Nullable Change from) {
+        for (Change change = from; change != null && change.number > applied; change = change.earlier) {
+            if (change.shard == shard && change.isCommit == isCommit) {
+                return change;
+            }
+        }
+        return null;
     }
 
     /** Takes the lock for one change at a time, so that a lookup never waits for a whole flush. */
@@ -156,6 +183,7 @@ final class Intake {
                     } finally {
                         appliedBytes = change.bytesThrough;
                         applied = change.number;
+                        change.earlier = null;
                     }
                 }
             }
@@ -163,8 +191,12 @@ final class Intake {
     }
 
     private void apply(Change change) {
+        Runnable effect = change.effect;
         try {
-            change.effect.run();
+            if (effect != null) {
+                effect.run();
+                change.effect = null;
+            }
         } catch (RuntimeException | Error bug) {
             // Whichever thread this is, no ticket may cover a write that was not made.
             state.fail(bug);
