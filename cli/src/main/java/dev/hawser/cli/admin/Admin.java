@@ -31,13 +31,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** An operator's session with a cluster: it reads the status, and signs and submits orders. Not thread-safe. */
 public final class Admin implements AutoCloseable {
@@ -52,20 +51,20 @@ public final class Admin implements AutoCloseable {
 
     /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
     private static final int TENANTS_PER_ORDER = 1000;
-    private static final int LISTING_TRIES = 3;
     private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
-    private static final Duration REMARK_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration RECORD_PATIENCE = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Profile profile;
     private final HawserClient client;
     private final AdminClient calls;
-    private @Nullable DirectoryView known;
+    private final Evidence evidence;
 
     private Admin(Profile profile) {
         this.profile = profile;
         client = HawserClient.connect(profile);
         calls = new AdminClient(client);
+        evidence = new Evidence(profile, calls);
     }
 
     public static Admin connect(Path profile) throws IOException {
@@ -76,33 +75,23 @@ public final class Admin implements AutoCloseable {
         return new Admin(profile);
     }
 
-    /** Asks every node for its report. */
+    /** Asks every node of the {@linkplain #directory() directory} for its report. */
     public ClusterStatus status() {
-        ClusterStatus status = await(known == null ? calls.status() : calls.statusAfter(known));
-        known = status.directory();
-        return status;
+        return await(calls.statusAt(directory()));
     }
 
-    /** The latest directory that can be had without a quorum. */
+    /** The same, even if no second node confirms the directory: for looking at a broken cluster, and mending it. */
+    public ClusterStatus survey() {
+        return await(calls.statusAt(evidence.bestDirectory()).thenCompose(calls::lookAgain));
+    }
+
+    /** The latest directory that two nodes give. It needs no quorum. */
     public DirectoryView directory() {
-        DirectoryView view = await(calls.directory());
-        if (known == null || view.version() >= known.version()) {
-            known = view;
-        }
-        return known;
+        return evidence.directory();
     }
 
-    /** Lists something at the node with the latest directory, and at another if that one does not answer. */
-    <T> T atLatest(BiFunction<AdminClient, Integer, T> listing) {
-        for (int tries = 1;; tries++) {
-            try {
-                return listing.apply(calls, await(calls.directory()).servedBy());
-            } catch (HawserException failure) {
-                if (tries == LISTING_TRIES || failure.code().httpStatus() < ErrorCode.UNAVAILABLE.httpStatus()) {
-                    throw failedRead(failure);
-                }
-            }
-        }
+    Evidence evidence() {
+        return evidence;
     }
 
     /** Creates tenants, a thousand to an order. {@code created} gets each thousand once it has committed. */
@@ -119,7 +108,7 @@ public final class Admin implements AutoCloseable {
                         Credential.of(keys.get(i).hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
             }
             Outcome outcome = carryOut(changes);
-            int shardCount = topology().shardCount();
+            int shardCount = evidence.lastSeen().shardCount();
             int first = outcome.firstShard();
             List<NewTenant> made = new ArrayList<>();
             for (int i = 0; i < batch.size(); i++) {
@@ -151,43 +140,52 @@ public final class Admin implements AutoCloseable {
     }
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
-        Outcome outcome = submit(sign(changes));
+        evidence.requireConfirmed();
+        Order order = draft(changes);
+        Outcome outcome = submit(order.id(), sign(order));
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
         }
         return outcome;
     }
 
-    /** Tries briefly to put on the audit list what was done without the directory, which may still be down. */
-    boolean remark(String action) {
+    /** Tries briefly to tell the directory, which may still be down, what was done without it. */
+    boolean record(Change change) {
         try {
-            new AdminClient(client.withTimeout(REMARK_PATIENCE)).order(sign(List.of(new Change.Remark(action))));
+            new AdminClient(client.withTimeout(RECORD_PATIENCE)).order(sign(draft(List.of(change))));
             return true;
         } catch (HawserException unconfirmed) {
             return false;
         }
     }
 
-    private byte[] sign(List<? extends Change> changes) {
-        Authority authority = authority();
-        return new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes))
-                .sign(cluster(), authority.epoch(), authority.signingKey());
+    private static Order draft(List<? extends Change> changes) {
+        return new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
     }
 
-    private Outcome submit(byte[] record) throws InterruptedException {
+    private byte[] sign(Order order) {
+        Authority authority = authority();
+        return order.sign(cluster(), authority.epoch(), authority.signingKey());
+    }
+
+    private Outcome submit(Id128 id, byte[] record) throws InterruptedException {
         Deadline deadline = new Deadline(ORDER_PATIENCE);
-        boolean maybeCommitted = false;
-        do {
-            try {
-                return calls.order(record);
-            } catch (HawserException failure) {
-                maybeCommitted |= failure.code() == ErrorCode.OUTCOME_UNKNOWN;
-                if (!maybeCommitted) {
-                    throw CliException.of(failure.code(), failure.code() == ErrorCode.FORBIDDEN
-                            ? failure.failure().message()
-                            : "the directory took no order, and `hawser status` says why: " + failure.getMessage());
-                }
+        try {
+            calls.order(record);
+        } catch (HawserException failure) {
+            if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
+                throw CliException.of(failure.code(), failure.code() == ErrorCode.FORBIDDEN
+                        ? failure.failure().message()
+                        : "the directory took no order, and `hawser status` says why: " + failure.getMessage());
             }
+        }
+        do {
+            Optional<Outcome> outcome = evidence.outcome(id);
+            if (outcome.isPresent()) {
+                return outcome.get();
+            }
+            // The node that took the order may have died, or dropped it.
+            await(calls.offer(evidence.witnesses(), record));
         } while (deadline.pause());
         throw CliException.unknown("the order may or may not have been committed; `hawser audit` will show which");
     }
@@ -199,7 +197,8 @@ public final class Admin implements AutoCloseable {
 
     /** The same for an order that cuts some nodes off, so that they will never hear of it. */
     Set<Integer> awaitSpread(long index, Set<Integer> cutOff) throws InterruptedException {
-        Set<Integer> behind = new TreeSet<>(directory().topology().members().stream().map(NodeEntry::id).toList());
+        Set<Integer> behind = new TreeSet<>(
+                evidence.bestDirectory().topology().members().stream().map(NodeEntry::id).toList());
         behind.removeAll(cutOff);
         Deadline deadline = new Deadline(Duration.ofSeconds(3));
         Map<Integer, Long> versions;
@@ -215,7 +214,7 @@ public final class Admin implements AutoCloseable {
         if (profile.authorities().isEmpty()) {
             throw CliException.failed("this profile holds no authority key; use the cluster's admin.profile");
         }
-        Topology topology = topology();
+        Topology topology = evidence.lastSeen();
         return profile.authorities().reversed().stream().map(Authority::of)
                 .filter(held -> held.epoch() >= topology.authorityFloor() && isPublished(held, topology)).findFirst()
                 .orElseThrow(() -> CliException.failed("this profile's authority has been retired; use the admin"
@@ -225,7 +224,7 @@ public final class Admin implements AutoCloseable {
     /** That epoch's authority if the profile holds its secrets, or else the newest. */
     Authority authority(int epoch) {
         return profile.authorities().stream().map(Authority::of)
-                .filter(held -> held.epoch() == epoch && isPublished(held, topology())).findFirst()
+                .filter(held -> held.epoch() == epoch && isPublished(held, evidence.lastSeen())).findFirst()
                 .orElseGet(this::authority);
     }
 
@@ -237,11 +236,6 @@ public final class Admin implements AutoCloseable {
                     + " one of its nodes may be compromised");
         }
         return genesis;
-    }
-
-    /** As last seen. */
-    private Topology topology() {
-        return (known == null ? directory() : known).topology();
     }
 
     private static boolean isPublished(Authority authority, Topology topology) {
@@ -278,7 +272,7 @@ public final class Admin implements AutoCloseable {
     }
 
     /** A read that fails has changed nothing, so its outcome is known. */
-    private static CliException failedRead(HawserException failure) {
+    static CliException failedRead(HawserException failure) {
         return CliException.of(failure.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : failure.code(),
                 failure.failure().message());
     }

@@ -6,12 +6,14 @@ import dev.hawser.cli.Json;
 import dev.hawser.cli.Terminal;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 
 /** A command that works on the profile's cluster as its operator. */
 abstract class AdminCommand extends HawserCommand {
@@ -69,6 +71,12 @@ abstract class AdminCommand extends HawserCommand {
     final void noteUnlisted() {
         terminal().note("hawser: the directory takes no orders yet, so `hawser audit` may not list this;"
                 + " the node's own log does");
+    }
+
+    /** Lists something as two nodes give it, or warns that it is one node's word. */
+    final <T> List<T> list(Admin admin, BiFunction<AdminClient, Integer, List<T>> listing) {
+        return admin.evidence().list(listing, () -> terminal().note("hawser: no two nodes gave the same list."
+                + " Orders are arriving, or a node is behind or compromised"));
     }
 
     /** Prints one of many results. */

@@ -14,7 +14,7 @@ public final class Audit extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (Outcome order : admin.atLatest(AdminClient::audit)) {
+        for (Outcome order : list(admin, AdminClient::audit)) {
             String time = Instant.ofEpochMilli(order.timeMillis()).truncatedTo(ChronoUnit.SECONDS).toString();
             printRow(
                     new Listed(order.index(), time, order.actor(), order.authority(), order.summary(), order.refusal()),

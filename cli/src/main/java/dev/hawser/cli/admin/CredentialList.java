@@ -23,7 +23,7 @@ public final class CredentialList extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (Credential each : admin.atLatest(AdminClient::credentials)) {
+        for (Credential each : list(admin, AdminClient::credentials)) {
             List<String> tenants = each.tenants().stream().sorted().toList();
             if (tenant == null || tenants.isEmpty() || tenants.contains(tenant)) {
                 printRow(new Listed(each.name(), name(each.access()), tenants.isEmpty(), tenants, each.label()),

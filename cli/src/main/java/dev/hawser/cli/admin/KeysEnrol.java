@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.Change;
 import dev.hawser.directory.IssuedKey;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Topology;
@@ -26,7 +27,7 @@ public final class KeysEnrol extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        Topology topology = admin.directory().topology();
+        Topology topology = admin.evidence().bestDirectory().topology();
         NodeEntry entry = member(topology, node);
         admin.requireGenuine(topology);
         Profile profile = admin.profile();
@@ -39,7 +40,7 @@ public final class KeysEnrol extends AdminCommand {
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
             PublicKeys next = PublicKeys.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
             NodeStatus report = Admin.await(new AdminClient(client).reports(List.of(node))).given().get(node);
-            long rankInUse = report == null ? 0 : report.keyRank();
+            long rankInUse = Rotation.rankInUse(topology, node, report);
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
             IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next);
             int epoch = KeyRank.epoch(issued.rank());
@@ -47,8 +48,11 @@ public final class KeysEnrol extends AdminCommand {
             new AdminClient(client).announce(node, Admin.actor(), action);
             client.call(node, "install-keys", issued.encode());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
-            if (!admin.remark(action)) {
+            if (!admin.record(new Change.Remark(action))) {
                 noteUnlisted();
+            } else if (admin.evidence().bestDirectory().topology().node(node).newestRank() < issued.rank()) {
+                // A node that never reported this key could otherwise keep it through `keys revoke`.
+                admin.record(new Change.IssueKey(issued));
             }
         }
     }

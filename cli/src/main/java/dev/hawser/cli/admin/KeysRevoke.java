@@ -42,7 +42,8 @@ public final class KeysRevoke extends AdminCommand {
         Change change;
         if (node != null) {
             NodeStatus report = status.reports().get(node);
-            long newest = Math.max(member(status.topology(), node).newestRank(), report == null ? 0 : report.keyRank());
+            long newest = Math.max(member(status.topology(), node).newestRank(),
+                    Rotation.rankInUse(status.topology(), node, report));
             cutOff = Set.of(node);
             change = new Change.RetireKeys(node, newest + 1);
         } else {

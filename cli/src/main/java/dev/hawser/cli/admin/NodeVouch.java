@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.cli.CliException;
+import dev.hawser.directory.Change;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.NodeStatus;
@@ -30,7 +31,7 @@ public final class NodeVouch extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        ClusterStatus status = admin.status();
+        ClusterStatus status = admin.survey();
         List<NodeStatus> reports = nodes.stream().distinct().map(node -> report(status, node)).toList();
         Authority authority = admin.authority();
         String action = acceptLoss ? "accept the loss on " : "vouch for ";
@@ -43,7 +44,8 @@ public final class NodeVouch extends AdminCommand {
                     (acceptLoss ? "Accepted the loss on node " : "Vouched for node ")
                             + report.node() + ", for " + Names.count(replicas, "replica") + ".");
         }
-        if (!mayServe(status.shard(Shards.DIRECTORY)) || !admin.remark(action + Names.nodes(new TreeSet<>(nodes)))) {
+        if (!mayServe(status.shard(Shards.DIRECTORY))
+                || !admin.record(new Change.Remark(action + Names.nodes(new TreeSet<>(nodes))))) {
             noteUnlisted();
         }
     }

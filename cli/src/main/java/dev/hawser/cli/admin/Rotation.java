@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.cli.Terminal;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.IssuedKey;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Issues new keys to nodes. Once they are ordered, the cluster finishes the rotation whether or not anyone watches. */
 final class Rotation {
@@ -34,6 +36,7 @@ final class Rotation {
 
     /** Keeps an order inside one entry's limit, even with the longest chains of cross-certificates. */
     private static final int KEYS_PER_ORDER = 100;
+    private static final int MOST_UNRECORDED_KEYS = 1000;
 
     private final Admin admin;
     private final Authority authority;
@@ -44,6 +47,17 @@ final class Rotation {
     Rotation(Admin admin, Authority authority) {
         this.admin = admin;
         this.authority = authority;
+    }
+
+    /**
+     * The key that a node says it uses, or 0. It can be ahead of the directory by a few enrolments. A rank that no
+     * authority can have issued is ignored, as it would get the whole order refused.
+     */
+    static long rankInUse(Topology topology, int node, @Nullable NodeStatus report) {
+        long rank = report == null ? 0 : report.keyRank();
+        boolean possible = rank < KeyRank.of(topology.authorities().size(), 0)
+                && KeyRank.epoch(rank) <= KeyRank.epoch(topology.node(node).newestRank()) + MOST_UNRECORDED_KEYS;
+        return possible ? rank : 0;
     }
 
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
@@ -65,7 +79,7 @@ final class Rotation {
             if (keys == null || report == null) {
                 unissued.add(id);
             } else {
-                IssuedKey issued = issue(admin, authority, node, report.keyRank(), keys);
+                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), keys);
                 unissued.remove(id);
                 goals.put(id, issued.rank());
                 changes.add(new Change.IssueKey(issued));

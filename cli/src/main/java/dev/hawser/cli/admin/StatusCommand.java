@@ -18,7 +18,7 @@ public final class StatusCommand extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        ClusterStatus status = admin.status();
+        ClusterStatus status = admin.survey();
         StatusReport report = StatusReport.of(admin.profile().cluster(), status);
         if (json()) {
             print(report, "");

@@ -58,7 +58,7 @@ public final class TenantCreate extends AdminCommand {
     protected void run(Admin admin) throws IOException, InterruptedException {
         Set<String> names = names();
         if (skipExisting || names.size() > 1) {
-            List<String> existing = admin.atLatest(AdminClient::tenants).stream().map(TenantInfo::name)
+            List<String> existing = list(admin, AdminClient::tenants).stream().map(TenantInfo::name)
                     .filter(names::contains).toList();
             if (!existing.isEmpty() && !skipExisting) {
                 throw CliException.failed("tenant " + existing.getFirst() + " already exists, so nothing was created;"

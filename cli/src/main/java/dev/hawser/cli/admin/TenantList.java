@@ -13,7 +13,7 @@ public final class TenantList extends AdminCommand {
 
     @Override
     protected void run(Admin admin) {
-        for (TenantInfo tenant : admin.atLatest(AdminClient::tenants)) {
+        for (TenantInfo tenant : list(admin, AdminClient::tenants)) {
             List<Integer> shards = tenant.shards().shards();
             printRow(new Listed(tenant.name(), shards, tenant.bytesPerSecond()),
                     "%-32s %s".formatted(tenant.name(), Names.shards(shards))

@@ -9,7 +9,6 @@ import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.history.Recorder;
 import dev.hawser.cli.torture.load.Caller;
 import dev.hawser.cli.torture.load.Workload;
-import dev.hawser.cli.torture.rig.Health;
 import dev.hawser.cli.torture.rig.Rig;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.Genesis;
@@ -113,8 +112,8 @@ public final class TortureCommand extends VerdictCommand {
                 }
                 terminal().progress("reading everything back");
                 workload.stop();
-                workload.audit(Health.status(admin).topology(), AUDIT_PATIENCE);
-                terminal().note(rejections(Health.status(admin)));
+                workload.audit(admin.survey().topology(), AUDIT_PATIENCE);
+                terminal().note(rejections(admin.survey()));
             }
         }
     }

@@ -96,7 +96,7 @@ class LyingNodeTest {
         cluster.misreport(1, "directory", bytes -> {
             DirectoryView real = WireReader.whole(bytes, DirectoryView::read);
             WireWriter out = new WireWriter();
-            new DirectoryView(1, real.version(), real.tenants(), lie.apply(real.topology())).write(out);
+            new DirectoryView(real.version(), real.tenants(), lie.apply(real.topology())).write(out);
             return out.toBytes();
         });
     }

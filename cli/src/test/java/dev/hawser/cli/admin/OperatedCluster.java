@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.Main;
@@ -81,15 +82,21 @@ final class OperatedCluster implements AutoCloseable {
         return running.get(node);
     }
 
-    /** Makes a node alter its answers to one operation. The product has no way to, so this reaches inside. */
-    @SuppressWarnings("unchecked")
+    /** Makes a node alter its answers to one operation. */
     void misreport(int node, String operation, UnaryOperator<byte[]> lie) {
+        replace(node, operation,
+                honest -> (credential, call) -> honest.call(credential, call) instanceof Reply.Result result
+                        ? new Reply.Result(lie.apply(result.body()))
+                        : Reply.Failure.of(ErrorCode.UNAVAILABLE, "no answer to alter"));
+    }
+
+    /** The product has no way to swap a node's handler, so this reaches inside. */
+    @SuppressWarnings("unchecked")
+    void replace(int node, String operation, UnaryOperator<Operations.Handler> swap) {
         Map<String, Operations.Handler> handlers = (Map<String, Operations.Handler>) assertDoesNotThrow(
                 () -> ReflectionSupport.tryToReadFieldValue(Operations.class.getDeclaredField("handlers"),
                         running(node).operations()).get());
-        Operations.Handler honest = handlers.get(operation);
-        handlers.put(operation, (credential, call) -> new Reply.Result(
-                lie.apply(((Reply.Result) honest.call(credential, call)).body())));
+        handlers.put(operation, swap.apply(handlers.get(operation)));
     }
 
     void stop(int... nodes) {

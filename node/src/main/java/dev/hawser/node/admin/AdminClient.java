@@ -5,8 +5,7 @@ import dev.hawser.directory.Credential;
 import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Outcome;
-import dev.hawser.directory.Topology;
-import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -16,20 +15,20 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** The calling side of {@link AdminOperations}. It works over any client that has an admin credential. */
 public final class AdminClient {
     static final String STATUS = "status";
     static final String DIRECTORY = "directory";
     static final String VERSION = "directory-version";
+    static final String MARK = "directory-mark";
     static final String GENESIS = "genesis";
     static final String ORDER = "order";
+    static final String OUTCOME = "outcome";
     static final String VOUCH = "vouch";
     static final String ANNOUNCE = "announce";
     static final String TENANTS = "tenants";
@@ -49,11 +48,11 @@ public final class AdminClient {
 
     /** Asks every node for its report. It fails only if no node gives the directory. */
     public CompletableFuture<ClusterStatus> status() {
-        return directoryAt(0).thenCompose(this::statusAfter).thenCompose(this::lookAgain);
+        return directory().thenCompose(this::statusAt).thenCompose(this::lookAgain);
     }
 
     /** Reports are of different moments, so a shard whose leader changed between two of them seems to have none. */
-    private CompletableFuture<ClusterStatus> lookAgain(ClusterStatus first) {
+    public CompletableFuture<ClusterStatus> lookAgain(ClusterStatus first) {
         Set<Integer> nodes = first.nodesOfLeaderlessShards();
         if (nodes.isEmpty()) {
             return CompletableFuture.completedFuture(first);
@@ -63,25 +62,15 @@ public final class AdminClient {
                 .thenCompose(this::reports).thenApply(later -> first.withSecondLook(later.given()));
     }
 
-    /** For polling: it asks each node once, and fetches the directory only if one has a later one than {@code known}. */
+    /** For polling: it asks each node once, and fetches the directory only if that has changed since {@code known}. */
     public CompletableFuture<ClusterStatus> statusAfter(DirectoryView known) {
-        return reports(members(known.topology())).thenCompose(first -> newest(known, first.given().values().stream()
-                .collect(Collectors.toMap(NodeStatus::node, NodeStatus::directoryVersion)))
-                .thenCompose(view -> complete(view, first)));
+        return new DirectoryPoll(this).take(known, Set.of()).thenCompose(poll -> statusAt(poll.view()));
     }
 
-    /** Asks the nodes that only the later directory names, and forgets those that it has removed. */
-    private CompletableFuture<ClusterStatus> complete(DirectoryView view, Answers<NodeStatus> first) {
-        List<Integer> members = members(view.topology());
-        return reports(members.stream()
-                .filter(node -> !first.given().containsKey(node) && !first.failed().containsKey(node)).toList())
-                .thenApply(all -> {
-                    all.given().putAll(first.given());
-                    all.failed().putAll(first.failed());
-                    all.given().keySet().retainAll(members);
-                    all.failed().keySet().retainAll(members);
-                    return new ClusterStatus(view, all.given(), all.failed());
-                });
+    /** Asks the nodes that this directory names. */
+    public CompletableFuture<ClusterStatus> statusAt(DirectoryView view) {
+        return reports(view.topology().members().stream().map(NodeEntry::id).toList())
+                .thenApply(answers -> new ClusterStatus(view, answers.given(), answers.failed()));
     }
 
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
@@ -109,31 +98,42 @@ public final class AdminClient {
         return client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
     }
 
-    /** The latest directory that any of its own members has. It needs no quorum. */
+    /** The latest directory that two nodes give, or failing that one. It needs no quorum. */
     public CompletableFuture<DirectoryView> directory() {
-        return directoryAt(0).thenCompose(view -> versions(view.topology().placement(Shards.DIRECTORY).hosts().stream()
-                .filter(node -> !view.topology().node(node).removed()).toList())
-                .thenCompose(versions -> newest(view, versions.given())));
+        return new DirectoryPoll(this).take(null, Set.of()).thenApply(DirectoryPoll.Result::view);
     }
 
-    private CompletableFuture<DirectoryView> newest(DirectoryView known, Map<Integer, Long> versions) {
-        return versions.entrySet().stream().filter(each -> each.getValue() > known.version())
-                .max(Map.Entry.comparingByValue()).map(best -> directoryAt(best.getKey()).exceptionally(_ -> known))
-                .orElseGet(() -> CompletableFuture.completedFuture(known));
-    }
-
-    private CompletableFuture<DirectoryView> directoryAt(int node) {
-        return client.callAsync(node, DIRECTORY, new byte[0])
+    /** At one node, or with 0 at any. */
+    CompletableFuture<DirectoryView> directoryAt(int node) {
+        return (node == 0 ? client : client.withTimeout(PATIENCE)).callAsync(node, DIRECTORY, new byte[0])
                 .thenApply(bytes -> WireReader.whole(bytes, DirectoryView::read));
+    }
+
+    /** At one node, or with 0 at any. */
+    public CompletableFuture<DirectoryMark> mark(int node) {
+        return client.withTimeout(PATIENCE).callAsync(node, MARK, new byte[0])
+                .thenApply(bytes -> WireReader.whole(bytes, DirectoryMark::read));
     }
 
     public Genesis genesis() {
         return Genesis.decode(client.call(0, GENESIS, new byte[0]));
     }
 
-    /** Submits a signed order to the directory's leader. It is safe to repeat. */
-    public Outcome order(byte[] record) {
-        return WireReader.whole(client.call(0, ORDER, record), Outcome::read);
+    /** Submits a signed order to the directory's leader. It is safe to repeat. Only {@link #outcome} tells the result. */
+    public void order(byte[] record) {
+        client.call(0, ORDER, record);
+    }
+
+    /** Submits an order at each of these nodes, of which only the directory's leader will take it. */
+    public CompletableFuture<Answers<byte[]>> offer(Collection<Integer> nodes, byte[] record) {
+        HawserClient brief = patientFor(nodes);
+        return Answers.of(nodes, node -> brief.callAsync(node, ORDER, record));
+    }
+
+    /** What a node's directory shows of an order. It fails if the node has not applied the order after a short wait. */
+    public CompletableFuture<Outcome> outcome(int node, Id128 order) {
+        return client.withTimeout(PATIENCE).callAsync(node, OUTCOME, order.write(new WireWriter()).toBytes())
+                .thenApply(bytes -> WireReader.whole(bytes, Outcome::read));
     }
 
     /** Writes to a node's log who is about to do what to it. */
@@ -177,9 +177,5 @@ public final class AdminClient {
     /** Sorts as the log does. */
     static String auditKey(Outcome outcome) {
         return HexFormat.of().toHexDigits(outcome.index()) + HexFormat.of().toHexDigits(outcome.order().high());
-    }
-
-    private static List<Integer> members(Topology topology) {
-        return topology.members().stream().map(NodeEntry::id).toList();
     }
 }

@@ -14,6 +14,7 @@ import dev.hawser.engine.NodeReport;
 import dev.hawser.node.Node;
 import dev.hawser.node.Operations;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 /** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
 public final class AdminOperations {
     private static final int PAGE_ITEMS = 8192;
+    private static final long LONGEST_PAUSE_MILLIS = 512;
     private static final long PROCESS = new SecureRandom().nextLong();
 
     private final Node node;
@@ -50,6 +52,10 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write));
         operations.registerForAdmins(AdminClient.VERSION,
                 (_, _) -> result(out -> out.number(admin.directory.version())));
+        operations.registerForAdmins(AdminClient.MARK,
+                (_, _) -> result(DirectoryMark.of(node.config().node(), admin.view())::write));
+        operations.registerForAdmins(AdminClient.OUTCOME,
+                (_, call) -> admin.outcome(WireReader.whole(call.body(), Id128::read)));
         operations.registerForAdmins(AdminClient.GENESIS,
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
@@ -89,7 +95,7 @@ public final class AdminOperations {
     }
 
     private DirectoryView view() {
-        return new DirectoryView(node.config().node(), directory.version(), directory.tenantCount(),
+        return new DirectoryView(directory.version(), directory.tenantCount(),
                 directory.topology());
     }
 
@@ -108,9 +114,19 @@ public final class AdminOperations {
                 && directory.outcome(order.id()) == null) {
             return failure;
         }
-        Outcome outcome = directory.outcome(order.id());
-        return outcome == null
+        return directory.outcome(order.id()) == null
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
+                : new Reply.Result(new byte[0]);
+    }
+
+    /** An order that the leader has applied reaches the other nodes a moment later. */
+    private Reply outcome(Id128 order) throws InterruptedException {
+        for (long pause = 1; directory.outcome(order) == null && pause <= LONGEST_PAUSE_MILLIS; pause *= 2) {
+            Thread.sleep(pause);
+        }
+        Outcome outcome = directory.outcome(order);
+        return outcome == null
+                ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not applied that order")
                 : result(outcome::write);
     }
 

@@ -160,7 +160,8 @@ final class Diagnosis {
                 "Run `hawser keys rotate --authority` again once every node is up.");
         about(nodes(this::hasNoValidKey), Level.WARNING,
                 "Only a retired key is left on %s.", "With the node running, run `hawser keys enrol --node %s`.");
-        List<Integer> behind = status.shardsHonouringOldKeys(_ -> true);
+        List<Integer> behind = status.shardsHonouringOldKeys(_ -> true).stream()
+                .filter(shard -> status.shard(shard).serving()).toList();
         if (!behind.isEmpty()) {
             add(Level.NOTE, "The retirement of old keys is yet to commit in " + Names.shards(behind) + ".", "");
         }

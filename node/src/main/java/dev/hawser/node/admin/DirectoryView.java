@@ -7,14 +7,14 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One node's copy of the directory, at {@code version} or a little later. */
-public record DirectoryView(int servedBy, long version, int tenants, Topology topology) {
+/** A copy of the directory, at {@code version} or a little later. */
+public record DirectoryView(long version, int tenants, Topology topology) {
     public void write(WireWriter out) {
-        topology.write(out.number(servedBy).number(version).number(tenants));
+        topology.write(out.number(version).number(tenants));
     }
 
     public static DirectoryView read(WireReader in) {
-        DirectoryView view = new DirectoryView(in.smallNumber(), in.number(), in.smallNumber(), Topology.read(in));
+        DirectoryView view = new DirectoryView(in.number(), in.smallNumber(), Topology.read(in));
         List<NodeEntry> nodes = view.topology.nodes();
         // Otherwise one node's keys could be signed under another's id.
         WireReader.require(IntStream.range(0, nodes.size()).allMatch(at -> nodes.get(at).id() == at + 1),

@@ -14,10 +14,12 @@ import java.util.Set;
  * @param replicas by node; a node that did not answer, or has no replica yet, is left out
  */
 public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatus> replicas) {
-    /** The newest roster that any replica has committed, or the directory's settled one if that is newer. */
+    /** The newest roster that two replicas have committed, or the directory's settled one if that is newer. */
     public Roster roster() {
-        return replicas.values().stream().max(Comparator.comparingLong(ReplicaStatus::commit))
-                .map(ReplicaStatus::roster).filter(roster -> roster.generation() >= placement.settled())
+        List<Roster> newestFirst = replicas.values().stream()
+                .sorted(Comparator.comparingLong(ReplicaStatus::commit).reversed()).map(ReplicaStatus::roster).toList();
+        return (placement.hosts().size() == 1 ? newestFirst.stream().findFirst() : Answers.repeated(newestFirst))
+                .filter(roster -> roster.generation() >= placement.settled())
                 .orElseGet(() -> Roster.founding(placement.current()));
     }
 

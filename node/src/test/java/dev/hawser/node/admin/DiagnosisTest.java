@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.Genesis;
+import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import dev.hawser.protocol.crypto.Hash;
@@ -56,7 +58,7 @@ class DiagnosisTest {
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
-        return new ClusterStatus(new DirectoryView(1, 0, 0, topology), reports,
+        return new ClusterStatus(new DirectoryView(0, 0, topology), reports,
                 down.stream().collect(Collectors.toMap(node -> node, _ -> "connection refused")));
     }
 
@@ -85,6 +87,24 @@ class DiagnosisTest {
         assertTrue(first.nodesOfLeaderlessShards().contains(heir));
         assertFalse(first.withSecondLook(mixed).shard(0).serving());
         assertEquals(after.findings(), first.withSecondLook(after.reports()).findings());
+    }
+
+    @Test
+    void oneReplicaCannotReportThatItsShardHasRetiredAKey() {
+        long floor = KeyRank.of(0, 2);
+        topology = new Topology(topology.replicas(), topology.setsPerNode(),
+                topology.nodes().stream().map(node -> new NodeEntry(node.spec(), node.state(), 0, floor, null))
+                        .toList(),
+                topology.authorities(), 0, topology.placements());
+        ClusterStatus status = status();
+        Roster real = status.shard(0).roster();
+        ReplicaStatus claim = new ReplicaStatus(0, 1, term, Standing.SURE, false, real.withMembers(
+                real.members().stream().map(member -> new Roster.Member(member.node(), 0, floor)).toList()), 9, 9);
+
+        status.shard(0).replicas().put(2, claim);
+        assertTrue(status.shardsHonouringOldKeys(_ -> true).contains(0));
+        status.shard(0).replicas().put(3, claim);
+        assertFalse(status.shardsHonouringOldKeys(_ -> true).contains(0));
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.hawser.cli.torture.faults;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.torture.history.Line;
-import dev.hawser.cli.torture.rig.Health;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -71,7 +70,7 @@ final class Changes {
         int node = nodes.getFirst();
         ProcessFaults.crash(step, nodes);
         long start = System.nanoTime();
-        while (!Health.status(step.admin).topology().hostedShards(node).isEmpty()) {
+        while (!step.admin.survey().topology().hostedShards(node).isEmpty()) {
             if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
                 throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
             }

@@ -97,7 +97,7 @@ public final class Nemesis {
     /** Returns false if the cluster did not recover, since further faults could then exceed what is promised. */
     private boolean take(List<Named> faults) throws InterruptedException {
         Recorder recorder = stage.recorder();
-        ClusterStatus before = Health.status(stage.admin());
+        ClusterStatus before = stage.admin().survey();
         List<Step> steps = faults.stream()
                 .map(_ -> new Step(stage, disks, before, faults.size() == 1, random.split())).toList();
         long start = recorder.now();

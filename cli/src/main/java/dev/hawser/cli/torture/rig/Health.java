@@ -15,23 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Health {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    private static final int STATUS_ATTEMPTS = 5;
-
     private Health() {}
-
-    /** The client never repeats an operator's call, so one that meets a dying node or a key's retirement fails. */
-    public static ClusterStatus status(Admin admin) throws InterruptedException {
-        for (int attempt = 1;; attempt++) {
-            try {
-                return admin.status();
-            } catch (CliException e) {
-                if (attempt == STATUS_ATTEMPTS) {
-                    throw e;
-                }
-                Thread.sleep(PAUSE);
-            }
-        }
-    }
 
     /** Returns null once it is, and otherwise what is still wrong at the end of the time. */
     public static @Nullable String await(Admin admin, Duration limit) throws InterruptedException {
@@ -40,7 +24,7 @@ public final class Health {
             String wrong;
             long asked = System.nanoTime();
             try {
-                wrong = wrong(admin.status());
+                wrong = wrong(admin.survey());
             } catch (CliException e) {
                 wrong = e.getMessage();
             }

@@ -50,7 +50,7 @@ final class TroubledCluster {
                 reports.put(spec.id(), report(topology, spec.id()));
             }
         }
-        return new ClusterStatus(new DirectoryView(1, 1234, 40_000, topology), reports, silent);
+        return new ClusterStatus(new DirectoryView(1234, 40_000, topology), reports, silent);
     }
 
     private static boolean isDown(int node) {
