@@ -8,6 +8,10 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
+      <directory>../cli/src/main/resources/dev/hawser/cli/cluster/jvm</directory>
+      <outputDirectory>lib/jvm</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>src/main/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
     </fileSet>

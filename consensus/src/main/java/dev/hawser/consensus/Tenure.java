@@ -86,6 +86,10 @@ final class Tenure {
                 || (RosterSchedule.isMoving(replica) && !leaving)) {
             return 0;
         }
+        // A node that has just restarted is catching up on cold code, and the work of leading would swamp it.
+        if (!leaving && !host.peers().hasTimeToSpare(preferred.getFirst())) {
+            return 0;
+        }
         boolean anyWillDo = !preferred.contains(host.self()) && preferred.stream().noneMatch(host.peers()::prompt);
         for (int node : leaving ? preferred : preferred.subList(0, 1)) {
             Feeder feeder = leader.feeder(node);

@@ -148,7 +148,8 @@ public final class Engine {
         long failure = loop.settings.failureNanos();
         boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
-        liveness.look(healthy, queueing, flusher.syncWaitNanos(), shards);
+        long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - gatherUntil), 0, failure);
+        liveness.look(healthy, queueing, flusher.syncWaitNanos(), late, shards);
         boolean restless = shards.tick();
         tickAt = loop.now() + failure / (restless ? 60 : 12);
         loop.runDeferred();

@@ -23,8 +23,10 @@ final class Lag {
     private long restUntil;
     private int relapses = -1;
 
-    Lag(long failureNanos, long now) {
-        harmless = failureNanos / 60;
+    Lag(Settings settings, long now) {
+        long failureNanos = settings.failureNanos();
+        // A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay.
+        harmless = Math.max(failureNanos / 60, 8 * 1000 * settings.maxGatherMicros());
         newsNanos = failureNanos;
         shortestRest = failureNanos * 2;
         keptUpAt = now;

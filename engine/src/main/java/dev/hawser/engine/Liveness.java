@@ -28,6 +28,7 @@ public final class Liveness {
     private final Loop loop;
     private final long boot;
     private final Lag lag;
+    private final Delays latenesses = new Delays();
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final AtomicBoolean news = new AtomicBoolean();
 
@@ -48,8 +49,8 @@ public final class Liveness {
         excusedUntil = viewedAt;
         congestedUntil = viewedAt;
         sampledAt = viewedAt;
-        lag = new Lag(loop.settings.failureNanos(), viewedAt);
-        own = new Pulse(boot, true, false, false, 0, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+        lag = new Lag(loop.settings, viewedAt);
+        own = new Pulse(boot, true, false, false, 0, 0, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
     }
 
     /** The pulse to send to a peer now. A stuck loop is not vouched for. */
@@ -58,7 +59,7 @@ public final class Liveness {
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(),
+        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(), said.lateness(),
                 isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
                 directoryVersion, said.directoryHops(), said.led()).encode();
     }
@@ -114,7 +115,7 @@ public final class Liveness {
     }
 
     /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
-    void look(boolean healthy, boolean queueing, long syncWait, ShardSet shards) {
+    void look(boolean healthy, boolean queueing, long syncWait, long late, ShardSet shards) {
         BitSet led = shards.led();
         long now = loop.now();
         if (now - viewedAt > loop.settings.failureNanos() / 2) {
@@ -153,7 +154,7 @@ public final class Liveness {
         if (queueing || lag.delay() > loop.settings.failureNanos()) {
             congestedUntil = now + loop.settings.failureNanos();
         }
-        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), true, 0, 0, 0, hops, led);
+        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0, 0, hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
 
     }
@@ -184,6 +185,11 @@ public final class Liveness {
     boolean healthy(int node) {
         Pulse pulse = of(node);
         return pulse != null && pulse.hearsYou() && pulse.healthy();
+    }
+
+    boolean hasTimeToSpare(int node) {
+        Pulse pulse = of(node);
+        return pulse != null && pulse.lateness() <= Math.max(loop.settings.failureNanos() / 300, own.lateness());
     }
 
     /** The reachable peers whose pulses pass a test, in id order. */

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param congested whether work has lately been queueing at the sender
  * @param lagging whether the sender is so much slower than its peers that it should not lead
  * @param delay the nanoseconds by which it judges that, and by which its peers judge themselves
+ * @param lateness the nanoseconds by which the sender's loop often misses its timers, for want of CPU
  * @param sentAt the sender's clock, which only the sender interprets
  * @param echo the {@code sentAt} of the last pulse heard from the receiver, plus the time since; or 0
  * @param hearsYou false when the link works in one direction only
  * @param directoryHops the sender's distance from the directory's leader
  * @param led the shards that the sender leads, each at its number plus one
  */
-record Pulse(long boot, boolean healthy, boolean congested, boolean lagging, long delay, boolean hearsYou, long sentAt,
-        long echo,
-        long directoryVersion, int directoryHops, BitSet led) {
+record Pulse(long boot, boolean healthy, boolean congested, boolean lagging, long delay, long lateness,
+        boolean hearsYou, long sentAt, long echo, long directoryVersion, int directoryHops, BitSet led) {
     static final int UNREACHABLE_HOPS = 32;
 
     /** Compares what concerns every shard that the sender is in. */
@@ -34,8 +34,7 @@ record Pulse(long boot, boolean healthy, boolean congested, boolean lagging, lon
 
     byte[] encode() {
         WireWriter out = new WireWriter(64).i64(boot).bool(healthy).bool(congested).bool(lagging).number(delay)
-                .bool(hearsYou)
-                .i64(sentAt).i64(echo).number(directoryVersion).u8(directoryHops);
+                .number(lateness).bool(hearsYou).i64(sentAt).i64(echo).number(directoryVersion).u8(directoryHops);
         int previous = 0;
         for (int bit = led.nextSetBit(0); bit >= 0; bit = led.nextSetBit(bit + 1)) {
             out.number(bit - previous);
@@ -45,8 +44,8 @@ record Pulse(long boot, boolean healthy, boolean congested, boolean lagging, lon
     }
 
     static Pulse read(WireReader in, int shardCount) {
-        Pulse pulse = new Pulse(in.i64(), in.bool(), in.bool(), in.bool(), in.number(), in.bool(), in.i64(), in.i64(),
-                in.number(), in.u8(), new BitSet(0));
+        Pulse pulse = new Pulse(in.i64(), in.bool(), in.bool(), in.bool(), in.number(), in.number(), in.bool(),
+                in.i64(), in.i64(), in.number(), in.u8(), new BitSet(0));
         for (long bit = 0; in.hasMore();) {
             bit += in.number();
             WireReader.require(bit <= shardCount, "no such shard");

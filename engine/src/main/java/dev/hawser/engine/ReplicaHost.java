@@ -192,6 +192,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean hasTimeToSpare(int node) {
+        return liveness.hasTimeToSpare(node);
+    }
+
+    @Override
     public boolean leads(int node, int shard) {
         Pulse pulse = liveness.of(node);
         return pulse != null && pulse.led().get(shard + 1);

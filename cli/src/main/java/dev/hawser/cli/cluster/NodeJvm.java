@@ -3,7 +3,11 @@ package dev.hawser.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.cli.Main;
 import dev.hawser.engine.Settings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +54,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
 
     /** With so many processes, a small footprint is worth more than a fast node. */
     private boolean crowded() {
-        return processes() > Math.max(100, 4 * cores);
+        return processes() > Math.max(64, 4 * cores);
     }
 
     /** All heaps together take a third of the machine: the rest is for buffers, compiled code and the clients. */
@@ -72,20 +76,14 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                 .flatMap(value -> Arrays.stream(value.split("\\s+", -1))).filter(option -> !option.isEmpty())
                 .collect(Collectors.toCollection(ArrayList::new));
         options.addAll(extra);
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED", "-XX:+UseCompactObjectHeaders", "-XX:-UsePerfData",
-                "-Dio.netty.jfr.enabled=false", "-Dio.netty.leakDetection.level=disabled", "-Xlog:aot*=off,cds*=off",
-                "-XX:+ExitOnOutOfMemoryError",
-                // Compile rare branches too: the first failover or move would otherwise discard the hot path's code.
-                "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0",
-                "-Xmx" + heapMib() + "m",
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(sharedFlags("common"));
+        command.addAll(sharedFlags("node"));
+        command.addAll(List.of("-Xms" + heapMib() / 2 + "m", "-Xmx" + heapMib() + "m",
                 "-XX:ActiveProcessorCount=" + coresPerProcess()));
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
-            command.addAll(heapMib() < 512 || coresPerProcess() == 1
-                    ? List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=256m")
-                    : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:MaxTenuringThreshold=1",
-                            "-XX:NewSize=" + heapMib() * 2 / 5 + "m"));
+            command.addAll(collector());
         }
         if (crowded()) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.
@@ -94,7 +92,6 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             // The optimising compiler would take half the machine for minutes, to do the same work in every process.
             command.add("-XX:TieredStopAtLevel=1");
         }
-        command.addAll(List.of("-Xms" + heapMib() / 2 + "m", "-XX:+UseTransparentHugePages"));
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {
             command.add("-XX:AOTCache=" + cache);
@@ -102,5 +99,23 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         command.addAll(options);
         command.add(Main.class.getName());
         return command;
+    }
+
+    private List<String> collector() {
+        if (heapMib() < 512 || coresPerProcess() == 1) {
+            return List.of("-XX:+UseSerialGC");
+        }
+        return Stream.concat(Stream.of("-XX:+UseG1GC", "-XX:NewSize=" + heapMib() * 2 / 5 + "m"),
+                sharedFlags("node-g1").stream()).toList();
+    }
+
+    /** The launcher gives the same files to {@code java}. */
+    private static List<String> sharedFlags(String name) {
+        try (InputStream file = NodeJvm.class.getResourceAsStream("jvm/" + name + ".args")) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8).lines()
+                    .filter(line -> line.startsWith("-")).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

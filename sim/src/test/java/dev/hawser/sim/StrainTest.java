@@ -1,0 +1,55 @@
+package dev.hawser.sim;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.hawser.sim.world.Shape;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that are short of CPU. The bounds are in simulated time. */
+class StrainTest {
+    private static final int SHARDS = 20;
+
+    @Test
+    void aRestartedNodeGetsItsShardsBackOnlyOnceItHasTimeToSpare() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.a.kill();
+            s.until("another leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+            s.a.start();
+            // Pauses this short do not make it a slow node, which would also keep it from leading.
+            for (int i = 0; i < 1000; i++) {
+                s.a.boot().pause(true);
+                s.run(7 * MILLI);
+                s.a.boot().pause(false);
+                s.run(MILLI);
+                assertFalse(s.anyLeads(s.a));
+            }
+            s.within(3 * SECOND, "A leads again", () -> s.anyLeads(s.a));
+        });
+    }
+
+    @Test
+    void everyShardTakesWritesSoonAfterAStormOfElections() {
+        Stage.play(Shape.plain(5, 5, SHARDS), s -> {
+            while (s.replica(s.a).term() < 10) {
+                s.nodes.forEach(node -> s.network.lag(node, s.world.dice.nextLong(400 * MILLI)));
+                s.nodes.forEach(node -> node.boot().pause(s.world.dice.nextInt(3) == 0));
+                s.run(s.world.dice.nextLong(700 * MILLI));
+            }
+            s.nodes.forEach(node -> s.network.lag(node, 0));
+            s.nodes.forEach(node -> node.boot().pause(false));
+
+            Set<Integer> down = new HashSet<>(IntStream.range(DIRECTORY, SHARDS).boxed().toList());
+            s.within(3 * SECOND, "every shard has been ready for a write", () -> {
+                down.removeIf(shard -> s.nodes.stream()
+                        .anyMatch(node -> node.boot().engine().replica(shard).takesProposals()));
+                return down.isEmpty();
+            });
+        });
+    }
+}
