@@ -59,7 +59,8 @@ public final class Liveness {
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(), said.lateness(),
+        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(),
+                said.lateness(),
                 isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
                 directoryVersion, said.directoryHops(), said.led()).encode();
     }
@@ -154,7 +155,8 @@ public final class Liveness {
         if (queueing || lag.delay() > loop.settings.failureNanos()) {
             congestedUntil = now + loop.settings.failureNanos();
         }
-        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0, 0, hops, led);
+        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0,
+                0, hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
 
     }
