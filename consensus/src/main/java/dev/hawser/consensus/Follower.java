@@ -63,14 +63,30 @@ final class Follower implements Role {
         } else if (!host.canAppend() && fresh.stream().anyMatch(run -> run.first().body() instanceof Batch)) {
             return null;
         }
+        boolean free = fresh.isEmpty() || TailBudget.isFree(chain, fresh);
+        if (!free && !hasRoom()) {
+            return null;
+        }
         agreed = Math.max(agreed, runs.getLast().last().index());
         for (Run run : fresh) {
             replica.append(run);
+            if (!free) {
+                replica.charge(from.node(), run);
+            }
         }
         if (chain.lastIndex() - Math.max(chain.committedIndex(), proofAskedAt) > LONG_TAIL) {
             askProof();
         }
         return null;
+    }
+
+    /** Without room the way on is a commit, which frees some. */
+    private boolean hasRoom() {
+        boolean room = host.tails().hasRoom(replica, replica.leader());
+        if (!room && proofAskedAt < chain.lastIndex()) {
+            askProof();
+        }
+        return room;
     }
 
     private @Nullable Rejection check(Peer from, List<Run> runs) {
@@ -154,7 +170,7 @@ final class Follower implements Role {
     }
 
     private void askResend(long after) {
-        if (!resendAsked && host.canAppend()) {
+        if (!resendAsked && host.canAppend() && host.tails().hasRoom(replica, replica.leader())) {
             resendAsked = true;
             int leader = replica.leader();
             host.afterSync(() -> {

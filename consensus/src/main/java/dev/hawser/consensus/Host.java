@@ -47,6 +47,8 @@ public interface Host {
     /** Whether there is disk space for entries. */
     boolean canAppend();
 
+    TailBudget tails();
+
     void save(int shard, Promise promise);
 
     /** Runs the task once everything appended or saved so far is durable. */

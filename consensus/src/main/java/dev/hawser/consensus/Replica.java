@@ -47,6 +47,8 @@ public final class Replica {
     private @Nullable Peer distrusted;
     private boolean flushAsked;
     private boolean ackOwed;
+    /** Whether some of the tail is charged to the node's {@link TailBudget}. */
+    private boolean charged;
     private boolean closed;
 
     /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
@@ -92,6 +94,9 @@ public final class Replica {
         // A seat that was only in the entries being replaced was never another's to take.
         Chain.Reign before = chain.reignAt(run.first().index() - 1);
         boolean replaces = run.first().index() <= chain.lastIndex();
+        if (replaces) {
+            refundAfter(run.first().index() - 1);
+        }
         chain.append(run);
         store(run);
         if (replaces || run.first().body() instanceof Control) {
@@ -100,6 +105,21 @@ public final class Replica {
         }
         tally.catchUp();
         deriveCommit();
+    }
+
+    /** Charges a run that was just appended to the node that sent it. */
+    void charge(int sender, Run run) {
+        if (run.last().index() > chain.committedIndex()) {
+            charged = true;
+            host.tails().charge(this, sender, run);
+        }
+    }
+
+    /** Refunds what has committed, and what lies after this index. */
+    private void refundAfter(long index) {
+        if (charged) {
+            charged = host.tails().keepOnly(this, chain.committedIndex(), index);
+        }
     }
 
     private void store(Run run) {
@@ -122,6 +142,7 @@ public final class Replica {
         if (index < chain.last().index() && chain.canCutAfter(index)) {
             become(new Follower(this, null));
             chain.loseAfter(index, tip);
+            refundAfter(index);
             tally = new Tally(chain, host.peers());
             save(promise.withBlank(true));
             seat.startOver();
@@ -150,6 +171,7 @@ public final class Replica {
 
     void commit(long index) {
         if (chain.commit(index)) {
+            refundAfter(chain.lastIndex());
             observer.committed(chain.committed());
             reviewWaiting();
             if (role instanceof Leader leading) {
@@ -258,6 +280,7 @@ public final class Replica {
     /** Ends this replica. Syncs, seals and reads that are still under way for it then change nothing. */
     public void close() {
         closed = true;
+        refundAfter(0);
         role = new Follower(this, null);
         checkpoints().abandon();
     }

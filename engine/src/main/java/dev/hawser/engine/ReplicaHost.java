@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -33,6 +34,7 @@ final class ReplicaHost implements Host, Peers {
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
     private final Pacer pacer;
+    private final TailBudget tails;
     private long nextChoreAt;
     private long nextCopyAt;
 
@@ -45,6 +47,9 @@ final class ReplicaHost implements Host, Peers {
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
         nextChoreAt = loop.now();
+        tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
+                + " uncommitted entries than this node has room for. If its shards are down, start their other members"
+                + " or raise `memory` here; if not, suspect that node"));
         campaigns = new CampaignWindow(timing.patience() / 2);
     }
 
@@ -124,6 +129,11 @@ final class ReplicaHost implements Host, Peers {
     @Override
     public boolean canAppend() {
         return loop.store.health() == Store.Health.OK;
+    }
+
+    @Override
+    public TailBudget tails() {
+        return tails;
     }
 
     @Override

@@ -9,12 +9,14 @@ import java.util.concurrent.TimeUnit;
  * @param failureMillis how long a silent node or a stuck disk is waited for
  * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
+ * @param tailBytes the heap that one peer's uncommitted entries may take
  * @param maxGatherMicros the longest pause between flushes
  * @param busyRate the entries a second at which that pause is reached
  * @param frugal whether a flush syncs first and then seals and sends, so that one frame carries both entries and acks.
  *        Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
  */
-public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long maxGatherMicros,
+public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long tailBytes,
+        long maxGatherMicros,
         long busyRate, boolean frugal) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
@@ -24,14 +26,15 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     /** Sizes the queues and the flush pacing for a node's share of the machine. */
     public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
         long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
+        long tailBytes = Math.max(memoryBytes / 4, 2 * queueBytes);
         if (cores >= 2) {
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
             long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
-            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, 1200, busyRate, false);
+            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes, 1200, busyRate, false);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
-        return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES),
+        return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes,
                 gatherMicros, (long) (500 * cores) + 1, true);
     }
 

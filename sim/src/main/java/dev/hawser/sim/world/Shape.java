@@ -18,6 +18,9 @@ import dev.hawser.engine.Settings;
 public record Shape(int nodes, int replicas, int shards, long linkNanos, long syncNanos, int roomFrames,
         long repairGraceMillis, boolean skewed, boolean busy, boolean guardedLinks) {
 
+    /** About 500 entries, so that a catch-up meets it. */
+    private static final int TAIL_BYTES = 128 << 10;
+
     /** Quiet hardware, for scripted tests. */
     public static Shape plain(int nodes, int replicas, int shards) {
         return new Shape(nodes, replicas, shards, 200 * MICRO, 300 * MICRO, 64, Settings.DEFAULT_REPAIR_GRACE_MILLIS,
@@ -33,7 +36,7 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
     }
 
     Settings settings(int node) {
-        return new Settings(node, Settings.DEFAULT_FAILURE_MILLIS, repairGraceMillis, 3 << 20, 2500,
+        return new Settings(node, Settings.DEFAULT_FAILURE_MILLIS, repairGraceMillis, 3 << 20, TAIL_BYTES, 2500,
                 busy ? 10 : 100_000, node % 2 == 0);
     }
 }

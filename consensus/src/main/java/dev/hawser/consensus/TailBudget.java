@@ -1,0 +1,118 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the heap that a node spends on entries that it has taken and cannot yet commit. No cap on one shard's tail
+ * would do: a member that is far behind, and needed for the majority, must take its whole backlog before anything can
+ * prove any of it. So each sender has a ration for all its shards, and one that abuses it holds up only those.
+ */
+public final class TailBudget {
+    /** Measured, for an entry that is alone in its run. */
+    private static final int ENTRY_BYTES = 250;
+    private static final int EVENT_BYTES = 16;
+    /** Nearly every append is this small and lands on a tail this short. It is not counted, and never refused. */
+    private static final int FREE_ENTRIES = 8;
+    private static final int FREE_BYTES = 2048;
+    /** All senders together get this many rations. */
+    private static final int RATIONS = 3;
+
+    private static final class Account {
+        long used;
+        /** The shard that may use the last of the ration, if it has grown since {@code favouredAt} without a commit. */
+        @Nullable
+        Replica favoured;
+        long favouredAt;
+    }
+
+    private record Charge(Account account, long lastIndex, long bytes) {}
+
+    private final long ration;
+    private final IntConsumer onExhausted;
+    private final Map<Integer, Account> accounts = new HashMap<>();
+    /** By shard, in log order. */
+    private final Map<Integer, ArrayDeque<Charge>> charges = new HashMap<>();
+    private long used;
+
+    /** {@code onExhausted} hears of a sender whose entries are refused because it has used its whole ration. */
+    public TailBudget(long ration, IntConsumer onExhausted) {
+        this.ration = ration;
+        this.onExhausted = onExhausted;
+    }
+
+    static boolean isFree(Chain chain, List<Run> runs) {
+        return runs.size() == 1 && runs.getFirst().last().index() - chain.committedIndex() <= FREE_ENTRIES
+                && bytes(runs.getFirst()) <= FREE_BYTES;
+    }
+
+    private static long bytes(Run run) {
+        long bytes = 0;
+        for (Entry entry : run.entries()) {
+            bytes += entry.body() instanceof Batch batch
+                    ? ENTRY_BYTES + EVENT_BYTES * batch.draft().events().size()
+                    : entry.body().weight();
+        }
+        return bytes;
+    }
+
+    /**
+     * Whether the replica may take one more message of entries from this sender. Past half of the ration, backlogs go
+     * on one shard at a time, so that many which each need room to finish do not all stop halfway. Shards that are
+     * level with their leader go on for longer.
+     */
+    boolean hasRoom(Replica replica, int sender) {
+        Account account = account(sender);
+        long pressure = Math.max(account.used, used / RATIONS);
+        if (pressure < (charges.containsKey(replica.shard) ? ration / 2 : ration / 4 * 3)) {
+            return true;
+        }
+        if (account.used >= ration) {
+            onExhausted.accept(sender);
+        }
+        if (account.favoured == null || replica.host.now() - account.favouredAt > replica.host.timing().patience()) {
+            account.favoured = replica;
+            account.favouredAt = replica.host.now();
+        }
+        return pressure < ration && replica.equals(account.favoured);
+    }
+
+    void charge(Replica replica, int sender, Run run) {
+        Account account = account(sender);
+        Charge charge = new Charge(account, run.last().index(), bytes(run));
+        charges.computeIfAbsent(replica.shard, _ -> new ArrayDeque<>()).add(charge);
+        account.used += charge.bytes;
+        used += charge.bytes;
+        if (replica.equals(account.favoured)) {
+            account.favouredAt = replica.host.now();
+        }
+    }
+
+    /** Refunds all but the entries after {@code committed} through {@code last}, and returns whether any are owed. */
+    boolean keepOnly(Replica replica, long committed, long last) {
+        ArrayDeque<Charge> owed = charges.getOrDefault(replica.shard, new ArrayDeque<>(0));
+        while (!owed.isEmpty() && (owed.getFirst().lastIndex <= committed || owed.getLast().lastIndex > last)) {
+            Charge charge = owed.getLast().lastIndex > last ? owed.removeLast() : owed.removeFirst();
+            charge.account.used -= charge.bytes;
+            used -= charge.bytes;
+            if (replica.equals(charge.account.favoured)) {
+                charge.account.favoured = null;
+            }
+        }
+        if (owed.isEmpty()) {
+            charges.remove(replica.shard);
+        }
+        return !owed.isEmpty();
+    }
+
+    private Account account(int sender) {
+        return accounts.computeIfAbsent(sender, _ -> new Account());
+    }
+}
