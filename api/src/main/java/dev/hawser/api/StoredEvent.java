@@ -2,6 +2,7 @@ package dev.hawser.api;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 
 /**
  * A committed event.
@@ -10,6 +11,23 @@ import dev.hawser.wire.WireWriter;
  * @param timeMillis the leader's clock when it was appended; informative, and never used for order
  */
 public record StoredEvent(String tenant, String stream, long version, long index, long timeMillis, Event event) {
+    /** Roughly what the objects around one event take. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    /** The size of these events' data. */
+    public static long dataBytes(List<StoredEvent> events) {
+        long bytes = 0;
+        for (StoredEvent stored : events) {
+            bytes += stored.event().data().length;
+        }
+        return bytes;
+    }
+
+    /** About the memory that these events hold. */
+    public static long memory(List<StoredEvent> events) {
+        return dataBytes(events) + (long) OVERHEAD_BYTES * events.size();
+    }
+
     public void write(WireWriter out) {
         event.write(out.string(tenant).string(stream).number(version).number(index).number(timeMillis));
     }

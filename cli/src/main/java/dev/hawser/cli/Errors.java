@@ -6,8 +6,10 @@ import dev.hawser.client.VersionConflictException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -21,7 +23,7 @@ final class Errors {
     private Errors() {}
 
     static int report(Throwable thrown, Terminal terminal, boolean json) {
-        if (thrown instanceof Terminal.OutputClosed) {
+        if (thrown instanceof Terminal.OutputClosed || thrown.getCause() instanceof Terminal.OutputClosed) {
             return CliException.FAILED;
         }
         CliException problem = explain(thrown);
@@ -44,7 +46,8 @@ final class Errors {
             case HawserException refused -> CliException.of(refused.code(), String.valueOf(refused.getMessage()));
             case CompletionException _,ExecutionException _ when cause != null -> explain(cause);
             case UncheckedIOException _ when cause != null -> explain(cause);
-            case NoSuchFileException file -> CliException.failed(file.getFile() + " does not exist");
+            case NoSuchFileException file ->
+                CliException.failed(firstMissing(Path.of(file.getFile())) + " does not exist");
             case AccessDeniedException file -> CliException.failed("no permission to use " + file.getFile());
             case FileAlreadyExistsException file -> CliException.failed(file.getFile() + " already exists");
             case NotDirectoryException file -> CliException.failed(file.getFile() + " is not a folder");
@@ -52,6 +55,12 @@ final class Errors {
             case NullPointerException _,IndexOutOfBoundsException _,ClassCastException _ -> bug(thrown);
             default -> thrown.getMessage() == null ? bug(thrown) : CliException.failed(thrown.getMessage());
         };
+    }
+
+    /** For a file that is to be written, it is the folder that is missing. */
+    private static Path firstMissing(Path path) {
+        Path parent = path.getParent();
+        return parent == null || Files.exists(parent) ? path : firstMissing(parent);
     }
 
     private static CliException bug(Throwable thrown) {

@@ -66,8 +66,15 @@ public abstract class HawserCommand implements Callable<Integer> {
     }
 
     public static int requireRange(String flag, int value, int least, int most) {
+        return (int) requireRange(flag, (long) value, least, most);
+    }
+
+    public static long requireRange(String flag, long value, long least, long most) {
         if (value < least || value > most) {
-            throw CliException.usage(flag + " must be from " + least + " to " + most + ", not " + value);
+            String range = value < least && most >= Integer.MAX_VALUE
+                    ? least + " or more"
+                    : "from " + least + " to " + most;
+            throw CliException.usage(flag + " must be " + range + ", not " + value);
         }
         return value;
     }

@@ -102,9 +102,17 @@ public final class Main {
     private static CliException badUsage(ParameterException problem) {
         CommandLine command = problem.getCommandLine();
         String message = Objects.requireNonNullElse(problem.getMessage(), "bad usage");
-        message = message.replaceFirst("is not (an int|a long)$", "is not a whole number");
-        if (problem instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()) {
-            message += "; did you mean " + unmatched.getSuggestions().getFirst() + "?";
+        message = message.replaceFirst("('-?\\d+') is not (an int|a long)$", "$1 is too large")
+                .replaceFirst("is not (an int|a long)$", "is not a whole number")
+                .replaceFirst("positional parameter at index \\d+ \\((\\w+)\\)", "$1")
+                .replaceFirst("^Unmatched argument(s?) (at|from) index \\d+", "Unexpected argument$1");
+        // picocli ranks by shared pairs of letters, and would offer "credential" for "reed".
+        List<String> alike = problem instanceof UnmatchedArgumentException unmatched
+                ? unmatched.getSuggestions().stream()
+                        .filter(word -> unmatched.getUnmatched().getFirst().startsWith(word.substring(0, 1))).toList()
+                : List.of();
+        if (!alike.isEmpty()) {
+            message += "; did you mean " + alike.getFirst() + "?";
         } else if (!command.getSubcommands().isEmpty()) {
             message += "; the commands are " + String.join(", ", command.getSubcommands().keySet());
         }

@@ -5,6 +5,7 @@ import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.cluster.Readiness;
+import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.node.Node;
 import dev.hawser.node.NodeConfig;
@@ -16,10 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Runs three nodes and the common commands in one process, so that the launcher can record the classes they load. */
 public final class Rehearsal {
     private static final int NODES = 3;
+    private static final int LONG_APPENDS = 24;
 
     private Rehearsal() {}
 
@@ -37,12 +40,30 @@ public final class Rehearsal {
                     Readiness.awaitWritable(client, cluster.ids(), Duration.ofSeconds(30), _ -> {});
                 }
                 rehearse(new InProcess(cluster.adminProfile()), dir.resolve("receipt").toString());
+                rehearseLongReads(cluster, dir.resolve("export").toString());
             } finally {
                 nodes.forEach(Node::close);
             }
         } finally {
             Folders.delete(dir);
         }
+    }
+
+    /** The cache also keeps the compiler's profiles, so that a long read starts with the right code being compiled. */
+    private static void rehearseLongReads(LocalCluster cluster, String export) throws IOException {
+        InProcess hawser = new InProcess(cluster.adminProfile());
+        hawser.run("", "tenant", "create", "long", "--shards", "2");
+        try (HawserClient client = cluster.connect()) {
+            String data = "[" + "{\"name\": \"a b\", \"n\":-1.5,\"of\":[12345,true,null]},".repeat(12) + "{}]";
+            for (int i = 0; i < LONG_APPENDS; i++) {
+                client.append("long", "s" + i % 2, Stream.generate(() -> Events.json("T", data)).limit(500).toList());
+            }
+        }
+        hawser.run("", "read", "long", "s0", "--json");
+        hawser.run("", "read", "long", "--json");
+        hawser.run("", "read", "long", "--follow", "--limit", "" + 500 * LONG_APPENDS, "--json");
+        hawser.run("", "export", "long", "--out", export);
+        hawser.run("", "verify", export);
     }
 
     private static void rehearse(InProcess hawser, String receipt) throws IOException {

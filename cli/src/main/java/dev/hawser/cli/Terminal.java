@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 
@@ -70,13 +71,13 @@ public final class Terminal {
 
     /** Prints one of many lines. */
     public void printBuffered(String line) {
-        write((line + "\n").getBytes(StandardCharsets.UTF_8));
+        write(ByteBuffer.wrap((line + "\n").getBytes(StandardCharsets.UTF_8)));
     }
 
-    public synchronized void write(byte[] bytes) {
+    public synchronized void write(ByteBuffer bytes) {
         clearProgress();
         try {
-            out.write(bytes);
+            out.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } catch (IOException e) {
             throw closed(e);
         }

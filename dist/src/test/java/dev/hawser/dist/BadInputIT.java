@@ -66,6 +66,12 @@ class BadInputIT {
     void badEvents() throws Exception {
         hawser.pipe("{\"amount\": 120,\n}", "append", "acme", "s").fails(1, "not valid JSON: line 2");
         hawser.pipe(new byte[Limits.APPEND_BYTES + 1], "append", "acme", "s").fails(1, "too large");
+        for (String charset : List.of("x-UTF-16LE-BOM", "windows-1252")) {
+            hawser.pipe("{\"to\": \"café\"}\r\n".getBytes(charset), "append", "acme", "s").fails(1, "not UTF-8");
+        }
+        hawser.run("tenant", "create", "acme\r").fails(2, "ends with a blank or a line break");
+        hawser.run("read", "acme", "--limit", "99999999999999999999").fails(2, "is too large");
+        hawser.run("receipt", "acme", "s", "1", "--out", "no/such/folder").fails(1, "no does not exist");
         hawser.pipe("", "append", "acme", "s").fails(2, "standard input is empty");
         hawser.pipe("2", "append", "acme", "é".repeat(129)).fails(1, "longer than 256 bytes");
         hawser.pipe("2", "append", "acme", "s", "--expect", "0").fails(1, "at version 1");

@@ -91,7 +91,10 @@ public final class TenantCreate extends AdminCommand {
                 String where = from + ", line " + (i + 1) + ": ";
                 String line = decode(lines.get(i), where).replaceFirst("^\uFEFF", "").strip();
                 if (!line.isEmpty()) {
-                    add(names, line, where);
+                    // A spreadsheet quotes a cell that holds a comma or a quotation mark.
+                    add(names,
+                            line.matches("\".+\"") ? line.substring(1, line.length() - 1).replace("\"\"", "\"") : line,
+                            where);
                 }
             }
             requireUsage(!names.isEmpty(), from + " names no tenant");
@@ -115,6 +118,8 @@ public final class TenantCreate extends AdminCommand {
     private static void add(Set<String> names, String name, String where) {
         String problem = Limits.nameProblem("tenant name", name);
         requireUsage(problem == null, where + problem);
+        // A tenant cannot be deleted or renamed, and such a name is nearly always a slip.
+        requireUsage(name.equals(name.strip()), where + "the tenant name begins or ends with a blank or a line break");
         requireUsage(names.add(name), where + name + " is named twice");
     }
 }

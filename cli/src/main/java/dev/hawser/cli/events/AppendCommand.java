@@ -94,7 +94,7 @@ public final class AppendCommand extends HawserCommand {
             return Event.json(eventId, type, value);
         }
         // An event cannot be taken back, so what looks like a slip in JSON is not stored as bytes unasked.
-        if (format == Format.JSON || (value != null && value.stripLeading().matches("(?s)\\{.*|\\[\\s*[{\"].*"))) {
+        if (format == Format.JSON || Payloads.beginsLikeJson(data)) {
             throw CliException.of(ErrorCode.BAD_REQUEST,
                     "the event is not valid JSON: " + problem + "; to store it as it is, pass --format binary");
         }

@@ -3,14 +3,19 @@ package dev.hawser.cli.events;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.Terminal;
 import dev.hawser.node.http.EventJson;
+import dev.hawser.node.http.EventJson.Breaks;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes events to standard output. As JSON they make one object, as HTTP would give it, or else a line each. */
-final class EventPrinter {
+/**
+ * Writes events to standard output. As JSON they make one object, as HTTP would give it, or else a line each.
+ * Another thread does the writing, while the next events are encoded.
+ */
+final class EventPrinter implements AutoCloseable {
     enum Format {
         PLAIN, JSON, RAW
     }
@@ -22,6 +27,7 @@ final class EventPrinter {
     private final boolean fromFeed;
     private final boolean mixesStreams;
     private boolean opened;
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
     EventPrinter(Terminal terminal, Format format, boolean fromFeed, boolean mixesStreams) {
         this.terminal = terminal;
@@ -32,47 +38,53 @@ final class EventPrinter {
 
     /** Adds to the object. */
     void print(List<StoredEvent> events) {
-        for (byte[] text : EventJson.each(events.size(), i -> render(events.get(i)))) {
-            writeIfJson(opened ? "," : OPENING);
-            terminal.write(text);
-            opened = true;
-        }
+        String first = opened ? ",{" : OPENING + "{";
+        write(events,
+                (json, i) -> json.text(i == 0 ? first : ",{").fields(events.get(i), fromFeed, Breaks.SPACES).text("}"));
+        opened |= !events.isEmpty();
     }
 
     /** Closes the object after these fields. */
     void end(String fields) {
-        writeIfJson((opened ? "" : OPENING) + "]," + fields + "}\n");
+        awaitWritten();
+        if (format == Format.JSON) {
+            terminal.println((opened ? "" : OPENING) + "]," + fields + "}");
+        }
     }
 
     /** Prints a line for each event, with the cursor after it if there is one. */
     void printLines(List<StoredEvent> events, IntFunction<@Nullable String> cursors) {
-        EventJson.each(events.size(), i -> {
-            byte[] text = render(events.get(i));
-            if (format != Format.JSON) {
-                return text;
-            }
+        write(events, (json, i) -> {
             String cursor = cursors.apply(i);
-            byte[] start = utf8(cursor == null ? "{" : "{\"cursor\":\"" + cursor + "\",");
-            return ByteBuffer.allocate(start.length + text.length).put(start).put(text, 1, text.length - 1)
-                    .put((byte) '\n').array();
-        }).forEach(terminal::write);
+            json.text("{");
+            if (cursor != null) {
+                json.text("\"cursor\":\"").text(cursor).text("\",");
+            }
+            json.fields(events.get(i), fromFeed, Breaks.SPACES).text("}\n");
+        });
     }
 
-    private byte[] render(StoredEvent event) {
-        return switch (format) {
-            case RAW -> event.event().data();
-            case JSON -> EventJson.line(event, fromFeed);
-            case PLAIN -> utf8(EventText.plain(event, mixesStreams) + "\n");
+    /** Returns when all that was printed has left this process. */
+    void awaitWritten() {
+        writing.join();
+    }
+
+    @Override
+    public void close() {
+        awaitWritten();
+    }
+
+    private void write(List<StoredEvent> events, ObjIntConsumer<EventJson> asJson) {
+        List<ByteBuffer> pieces = switch (format) {
+            case RAW -> events.stream().map(event -> ByteBuffer.wrap(event.event().data())).toList();
+            case JSON -> EventJson.pieces(events, asJson);
+            case PLAIN -> EventJson.pieces(events,
+                    (lines, i) -> lines.text(EventText.plain(events.get(i), mixesStreams)).text("\n"));
         };
-    }
-
-    private void writeIfJson(String text) {
-        if (format == Format.JSON) {
-            terminal.write(utf8(text));
-        }
-    }
-
-    private static byte[] utf8(String text) {
-        return text.getBytes(StandardCharsets.UTF_8);
+        awaitWritten();
+        writing = CompletableFuture.runAsync(() -> {
+            pieces.forEach(terminal::write);
+            terminal.flush();
+        });
     }
 }

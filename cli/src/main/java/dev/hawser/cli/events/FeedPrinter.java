@@ -28,12 +28,12 @@ final class FeedPrinter {
     private @Nullable String unsaved;
     private long savedAt = System.nanoTime();
 
-    FeedPrinter(Terminal terminal, Feeds feeds, FeedScope scope, EventPrinter.Format format, long limit,
+    FeedPrinter(Terminal terminal, Feeds feeds, FeedScope scope, EventPrinter printer, long limit,
             Consumer<String> savePosition) {
         this.terminal = terminal;
         this.feeds = feeds;
         this.scope = scope;
-        printer = new EventPrinter(terminal, format, true, scope.stream() == null);
+        this.printer = printer;
         this.left = limit;
         this.savePosition = savePosition;
     }
@@ -81,9 +81,10 @@ final class FeedPrinter {
 
     /** A position is saved only after the events before it have left this process. */
     private void printedThrough(@Nullable String cursor, boolean last) {
-        terminal.flush();
+
         unsaved = cursor;
         if (cursor != null && (last || System.nanoTime() - savedAt > BEAT.toNanos())) {
+            printer.awaitWritten();
             savePosition.accept(cursor);
             unsaved = null;
             savedAt = System.nanoTime();

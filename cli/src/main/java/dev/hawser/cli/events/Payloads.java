@@ -22,6 +22,17 @@ final class Payloads {
         return text.indexOf('\uFFFD') < 0 || Arrays.equals(data, text.getBytes(StandardCharsets.UTF_8)) ? text : null;
     }
 
+    /** Also in UTF-16, as PowerShell writes it, or in a legacy code page. Binary data that only starts with a brace is not. */
+    static boolean beginsLikeJson(byte[] data) {
+        String text = text(data);
+        if (text != null) {
+            return text.matches("(?s)\uFEFF?\\s*(\\{|\\[\\s*[{\"]).*");
+        }
+        boolean wide = data.length > 1 && data[0] == (byte) 0xFF && data[1] == (byte) 0xFE;
+        return new String(data, wide ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1)
+                .matches("(?s)[\\s\\[]*\\{\\s*\"[^\"\\p{Cntrl}]+\"\\s*:.*");
+    }
+
     /** Why the text is not exactly one JSON value, or null if it is. */
     static @Nullable String jsonProblem(String text) {
         try (JsonParser parser = JSON.createParser(text)) {

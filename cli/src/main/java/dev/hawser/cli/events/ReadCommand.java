@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,10 +24,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Read a stream, a tenant's whole feed, or every tenant's. Without a token, the read sees every append acknowledged before it.")
 public final class ReadCommand extends HawserCommand {
-    private static final int PAGES_AHEAD = 12;
-    /** Reading ahead holds two pages of each shard. */
-    private static final int WIDEST_AHEAD = 64;
-
     @Parameters(index = "0", arity = "0..1", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
 
@@ -74,9 +69,12 @@ public final class ReadCommand extends HawserCommand {
 
     @Override
     protected void run() throws IOException {
-        if (from < 0 || from > WireReader.MAX_NUMBER || limit < 1 || node < 0) {
-            throw CliException.usage("--from, --limit and --node take numbers from 1");
-        }
+        requireRange("--from", from, 0, WireReader.MAX_NUMBER - 1);
+        requireRange("--limit", limit, 1, Long.MAX_VALUE);
+        requireRange("--node", node, 0, Integer.MAX_VALUE);
+        // Both are often pasted, or cut from a line that ends in CRLF.
+        token = token == null ? null : token.strip();
+        cursor = cursor == null ? null : cursor.strip();
         if (raw && json()) {
             throw CliException.usage("choose one of --raw and --json");
         }
@@ -98,17 +96,18 @@ public final class ReadCommand extends HawserCommand {
         if ((from > 0 && resumes) || (cursor != null && position != null)) {
             throw CliException.usage("choose one of --from, --cursor and --position");
         }
-        try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
+        try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)));
+                EventPrinter printer = new EventPrinter(terminal(), format(), asFeed, stream == null)) {
             if (asFeed) {
-                readFeed(client.atNode(node));
+                readFeed(client.atNode(node), printer);
             } else {
-                readStream(client.atNode(node), Objects.requireNonNull(stream));
+                readStream(client.atNode(node), Objects.requireNonNull(stream), printer);
             }
         }
     }
 
-    private void readFeed(HawserClient client) {
-        Feeds feeds = feeds(client);
+    private void readFeed(HawserClient client, EventPrinter printer) {
+        Feeds feeds = Feeds.of(client);
         Positions positions = feeds.positions(tenant);
         String name = position;
         String start = name == null ? cursor : positions.load(name).cursor();
@@ -120,13 +119,13 @@ public final class ReadCommand extends HawserCommand {
                 start = feeds.cursorAtAppend(nearest.getFirst());
             }
         }
-        FeedPrinter printer = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
-                format(), limit,
+        FeedPrinter feed = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
+                printer, limit,
                 name == null ? _ -> {} : reached -> save(positions, name, reached));
         if (follow) {
-            printer.follow(start, from);
+            feed.follow(start, from);
         } else {
-            printer.printExisting(start);
+            feed.printExisting(start);
         }
     }
 
@@ -141,20 +140,10 @@ public final class ReadCommand extends HawserCommand {
         }
     }
 
-    /** One shard gives one page at a time, so a long read needs help to keep the nodes busy. */
-    private Feeds feeds(HawserClient client) {
-        int width = allTenants ? Integer.MAX_VALUE : stream == null ? client.locate(tenant).width() : 1;
-        return width > WIDEST_AHEAD || limit < (long) PAGES_AHEAD * Limits.PAGE_EVENTS
-                ? Feeds.of(client)
-                : new Feeds(new ReadAhead(client::send, Math.ceilDiv(PAGES_AHEAD, width)), client.key(),
-                        client.cluster(),
-                        ForkJoinPool.commonPool());
-    }
-
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
-    private void readStream(HawserClient client, String stream) {
+    private void readStream(HawserClient client, String stream, EventPrinter printer) {
         ReadOptions options = new ReadOptions(from, Limits.PAGE_EVENTS, backward, token);
-        EventPrinter printer = new EventPrinter(terminal(), format(), false, false);
+
         Reply.Page last = null;
         for (Reply.Page page : client.scan(tenant, stream, options, limit)) {
             printer.print(page.events());

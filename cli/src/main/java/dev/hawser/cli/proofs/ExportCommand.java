@@ -11,6 +11,7 @@ import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,6 +29,8 @@ import picocli.CommandLine.Parameters;
 @Command(description = {"Write all of a tenant's events, with proof that none is altered or missing.",
         "An interrupted export stays in FILE.partial, and the same command finishes it."})
 public final class ExportCommand extends HawserCommand {
+    private static final int SYNC_MILLIS = 20;
+
     record Result(String file, String tenant, long events, long bytes, List<Verdict.Through> through) {}
 
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
@@ -70,13 +75,29 @@ public final class ExportCommand extends HawserCommand {
             checker = resume(root, file, partial);
         }
         long total = checker.head().checkpoints().stream().mapToLong(each -> each.claim().position().index()).sum();
+        CompletableFuture<Void> syncing = CompletableFuture.completedFuture(null);
         while (!checker.unfinished().isEmpty()) {
             ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());
             checker.accept(page, _ -> {});
             ExportFile.writePage(sink, page.bytes());
+            if (syncing.isDone()) {
+                syncing.join();
+                // The disk works while pages are fetched, and leaves little for the last sync.
+                syncing = CompletableFuture.runAsync(() -> sync(file),
+                        CompletableFuture.delayedExecutor(SYNC_MILLIS, TimeUnit.MILLISECONDS));
+            }
             terminal().progress("exported " + checker.entries() + " of " + total + " entries");
         }
+        syncing.join();
         return checker;
+    }
+
+    private static void sync(FileChannel file) {
+        try {
+            file.force(false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {

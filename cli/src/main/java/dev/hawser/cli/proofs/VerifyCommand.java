@@ -18,7 +18,6 @@ import dev.hawser.protocol.log.Entry;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,6 +101,9 @@ public final class VerifyCommand extends HawserCommand {
     }
 
     private void verifyExport(Path path, ExportFile export, TrustRoot root) throws IOException {
+        if (events && !Files.isRegularFile(path)) {
+            throw CliException.usage("--events reads an export twice, so it needs a file and not a pipe");
+        }
         ExportChecker checker = export.checker();
         while (export.checkPage(_ -> {})) {
             terminal().progress("checked " + checker.entries() + " entries");
@@ -140,7 +142,7 @@ public final class VerifyCommand extends HawserCommand {
     }
 
     private void printEvent(StoredEvent event) {
-        terminal().printBuffered(new String(EventJson.line(event, true), StandardCharsets.UTF_8));
+        terminal().printBuffered(EventJson.line(event));
     }
 
     private void verifyFolder(Path folder, TrustRoot root) throws IOException {

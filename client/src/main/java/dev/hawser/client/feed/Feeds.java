@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Feeds {
     /** A page stops growing at this much event data. */
     public static final int PAGE_BYTES = 4 * Limits.PAGE_BYTES;
+    private static final long AHEAD_BYTES = 64 << 20;
 
     /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
     public interface Sender {
@@ -34,6 +35,8 @@ public final class Feeds {
     private final String key;
     private final String cluster;
     private final Executor executor;
+    /** The shards of the feed last read. They never change, and the routes that name them all are large. */
+    private volatile @Nullable Shards latest;
 
     /** For a caller with its own way to reach nodes. The executor must not run tasks on the thread that gives them. */
     public Feeds(Sender sender, String key, String cluster, Executor executor) {
@@ -43,8 +46,10 @@ public final class Feeds {
         this.executor = executor;
     }
 
+    /** Keep the result: it fetches ahead for a reader that takes one large page after another. */
     public static Feeds of(HawserClient client) {
-        return new Feeds(client::send, client.key(), client.cluster(), ForkJoinPool.commonPool());
+        return new Feeds(new ReadAhead(AHEAD_BYTES).over(client::send), client.key(), client.cluster(),
+                ForkJoinPool.commonPool());
     }
 
     /** Up to {@code limit} events after the cursor, shared fairly between the feed's shards. It does not wait for any. */
@@ -93,6 +98,10 @@ public final class Feeds {
     }
 
     private CompletableFuture<Shards> shardsOf(FeedScope scope) {
+        Shards known = latest;
+        if (known != null && known.scope().equals(scope)) {
+            return CompletableFuture.completedFuture(known);
+        }
         String tenant = scope.tenant();
         String stream = scope.stream();
         CompletableFuture<List<Integer>> ids;
@@ -105,7 +114,11 @@ public final class Feeds {
                 return stream == null ? range.shards() : List.of(range.shardOf(stream));
             });
         }
-        return ids.thenApply(list -> new Shards(sender, key, scope, list));
+        return ids.thenApply(list -> {
+            Shards found = new Shards(sender, key, scope, list);
+            latest = found;
+            return found;
+        });
     }
 
     static <T extends Reply> T expect(Class<T> type, Reply reply) {

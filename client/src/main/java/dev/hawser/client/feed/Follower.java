@@ -112,8 +112,7 @@ public final class Follower implements AutoCloseable {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
         while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < Shards.WINDOW) {
             fetching++;
-            // Waiting 1 ms rather than 0 spares the round trip to a majority: any committed prefix will do.
-            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : 1);
+            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : Shards.ANY_PREFIX);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Reply;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,7 +112,7 @@ final class Pager {
         slices.add(slice);
         reached.moveTo(slice.end());
         count += slice.events().size();
-        bytes += slice.bytes();
+        bytes += StoredEvent.dataBytes(slice.events());
         if (slice.more()) {
             (firstWave && turnIsOver ? waiting : current).add(slot);
         }

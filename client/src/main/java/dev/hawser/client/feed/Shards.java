@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 record Shards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> ids) {
     /** How many pages a reader fetches or holds at once. This bounds its memory, whatever the feed's width. */
     static final int WINDOW = 8;
+    /** A wait of 1 ms rather than 0 spares the round trip to a majority, where any committed prefix will do. */
+    static final int ANY_PREFIX = 1;
 
     int width() {
         return ids.size();

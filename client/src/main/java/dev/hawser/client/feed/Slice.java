@@ -42,8 +42,4 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place e
                 ? this
                 : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true);
     }
-
-    long bytes() {
-        return events.stream().mapToLong(stored -> stored.event().data().length).sum();
-    }
 }

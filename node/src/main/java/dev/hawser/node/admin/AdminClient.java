@@ -75,7 +75,7 @@ public final class AdminClient {
 
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
         HawserClient brief = patientFor(nodes);
-        return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApply(bytes -> {
+        return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApplyAsync(bytes -> {
             NodeStatus report = WireReader.whole(bytes, NodeStatus::read);
             WireReader.require(report.node() == node, "it reports as another node");
             return report;

@@ -67,7 +67,7 @@ final class BodyReader {
     }
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
-        if (!Json.isUtf8(bytes)) {
+        if (!JsonText.isUtf8(bytes)) {
             throw Problem.badRequest("the body is not UTF-8; save it as UTF-8, and put binary data in data_base64");
         }
         int mark = BYTE_ORDER_MARK.length;

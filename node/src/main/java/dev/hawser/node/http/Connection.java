@@ -3,7 +3,6 @@ package dev.hawser.node.http;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -21,9 +20,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +194,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         releaseMemory();
         // Only pages are ever large, so this never turns a saved append into a refusal.
-        Response response = hold(answer.body().length) ? answer : outOfMemory().response();
+        Response response = hold(Response.length(answer.body())) ? answer : outOfMemory().response();
         boolean keepAlive = HttpUtil.isKeepAlive(request);
         allow(api.limits().transfer());
         context.writeAndFlush(whole(response, keepAlive)).addListener(written -> {
@@ -217,19 +218,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         describe(start, response, false);
         HttpUtil.setTransferEncodingChunked(start, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
         var _ = context.write(start);
-        send(request.method().equals(HttpMethod.HEAD) ? EMPTY : response.body(), rest);
+        send(request.method().equals(HttpMethod.HEAD) ? List.of() : response.body(), rest);
     }
 
-    private void send(byte[] chunk, Response.Chunks rest) {
+    private void send(List<ByteBuffer> chunk, Response.Chunks rest) {
         allow(api.limits().transfer());
-        if (chunk.length == 0) {
+        if (chunk.isEmpty()) {
             context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> close());
             return;
         }
-        context.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk))).addListener(written -> {
+        context.writeAndFlush(new DefaultHttpContent(wrap(chunk))).addListener(written -> {
             if (written.isSuccess()) {
                 allow(api.limits().idle());
-                var _ = rest.next().whenCompleteAsync((next, error) -> send(error == null ? next : EMPTY, rest),
+                var _ = rest.next().whenCompleteAsync((next, error) -> send(error == null ? next : List.of(), rest),
                         context.executor());
             } else {
                 close();
@@ -248,10 +249,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private HttpResponse whole(Response response, boolean keepAlive) {
         HttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()), Unpooled.wrappedBuffer(response.body()));
-        HttpUtil.setContentLength(message, response.body().length);
+                HttpResponseStatus.valueOf(response.status()), wrap(response.body()));
+        HttpUtil.setContentLength(message, Response.length(response.body()));
         describe(message, response, keepAlive);
         return message;
+    }
+
+    /** TLS takes its input from outside the heap, so this is the only copy. */
+    private ByteBuf wrap(List<ByteBuffer> pieces) {
+        ByteBuf all = context.alloc().directBuffer(Response.length(pieces));
+        pieces.forEach(piece -> all.writeBytes(piece.duplicate()));
+        return all;
     }
 
     private void describe(HttpResponse message, Response response, boolean keepAlive) {

@@ -4,7 +4,6 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Follower;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** A feed as server-sent events. Each message's id is the cursor after it. */
 final class EventStream implements Response.Chunks {
@@ -37,14 +37,14 @@ final class EventStream implements Response.Chunks {
     }
 
     Response response() {
-        return new Response(200, TYPE, ascii(": following\n\n"), Map.of("x-accel-buffering", "no"), this);
+        return new Response(200, TYPE, text(": following\n\n"), Map.of("x-accel-buffering", "no"), this);
     }
 
     @Override
-    public CompletableFuture<byte[]> next() {
+    public CompletableFuture<List<ByteBuffer>> next() {
         lease.sent();
         if (ended) {
-            return CompletableFuture.completedFuture(new byte[0]);
+            return CompletableFuture.completedFuture(List.of());
         }
         return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, encoder).exceptionally(error -> {
             ended = true;
@@ -59,41 +59,24 @@ final class EventStream implements Response.Chunks {
         closed.run();
     }
 
-    private byte[] messages(FeedBatch batch) {
+    private List<ByteBuffer> messages(FeedBatch batch) {
         lease.handedOver();
         List<StoredEvent> events = batch.events();
         if (events.isEmpty()) {
-            return ascii(follower.trouble() == null ? ": idle\n\n" : ": retrying a shard\n\n");
+            return text(follower.trouble() == null ? ": idle\n\n" : ": retrying a shard\n\n");
         }
         if (inPages) {
-            return message("id: " + batch.cursor(), FeedEndpoints.page(batch));
+            return message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES));
         }
-        List<byte[]> messages = EventJson.each(events.size(),
-                i -> message("id: " + batch.cursorAfter(i), EventJson.of(events.get(i), true)));
-        ByteBuffer all = ByteBuffer.allocate(messages.stream().mapToInt(message -> message.length).sum());
-        messages.forEach(all::put);
-        return all.array();
+        return EventJson.pieces(events, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: {")
+                .fields(events.get(i), true, EventJson.Breaks.DATA_LINES).text("}\n\n"));
     }
 
-    /** A payload may hold line breaks between its tokens. Each starts a new data line, so none can start a field. */
-    private static byte[] message(String firstLine, byte[] json) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream(firstLine.length() + json.length + 16);
-        out.writeBytes(ascii(firstLine + "\ndata: "));
-        int start = 0;
-        for (int i = 0; i < json.length; i++) {
-            if (json[i] == '\n' || json[i] == '\r') {
-                out.write(json, start, i - start);
-                out.writeBytes(ascii("\ndata: "));
-                i += json[i] == '\r' && json[i + 1] == '\n' ? 1 : 0;
-                start = i + 1;
-            }
-        }
-        out.write(json, start, json.length - start);
-        out.writeBytes(ascii("\n\n"));
-        return out.toByteArray();
+    private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {
+        return Stream.of(text(firstLine + "\ndata: "), data, text("\n\n")).flatMap(List::stream).toList();
     }
 
-    private static byte[] ascii(String text) {
-        return text.getBytes(StandardCharsets.US_ASCII);
+    private static List<ByteBuffer> text(String text) {
+        return List.of(ByteBuffer.wrap(text.getBytes(StandardCharsets.US_ASCII)));
     }
 }

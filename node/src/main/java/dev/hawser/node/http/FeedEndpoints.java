@@ -6,7 +6,9 @@ import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
+import dev.hawser.client.feed.ReadAhead;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +20,15 @@ final class FeedEndpoints {
     private static final List<String> POSITION_FIELDS = List.of("cursor", "expected_version");
 
     private final Backend backend;
+    private final Feeds.Sender sender;
     private final HttpLimits limits;
     /** Counted apart, so that open event streams never shut out pages. */
     private final Semaphore pages;
     private final Semaphore streams;
     private final AtomicLong memory;
 
-    FeedEndpoints(Backend backend, HttpLimits limits) {
+    FeedEndpoints(Backend backend, HttpLimits limits, ReadAhead ahead) {
+        sender = ahead.over(backend::send);
         this.backend = backend;
         this.limits = limits;
         pages = new Semaphore(limits.feeds());
@@ -37,15 +41,15 @@ final class FeedEndpoints {
     }
 
     CompletableFuture<Response> ofAllTenants(Call call) {
-        return serve(call.key(), call, FeedScope.ofAllTenants());
+        return serve(call, FeedScope.ofAllTenants());
     }
 
     CompletableFuture<Response> ofTenant(Call call) {
-        return serve(call.key(), call, FeedScope.ofTenant(call.tenant()));
+        return serve(call, FeedScope.ofTenant(call.tenant()));
     }
 
     CompletableFuture<Response> ofStream(Call call) {
-        return serve(call.key(), call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
+        return serve(call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
     }
 
     CompletableFuture<Response> loadPosition(Call call) {
@@ -82,18 +86,20 @@ final class FeedEndpoints {
         return new Feeds(backend::send, call.key(), backend.cluster(), call.loop());
     }
 
-    private CompletableFuture<Response> serve(String key, Call call, FeedScope scope) {
+    private CompletableFuture<Response> serve(Call call, FeedScope scope) {
+        String key = call.key();
         call.target().allow("cursor", "limit");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
-        FeedLease lease = new FeedLease(backend::send, memory, limits.bufferedBytes());
+        FeedLease lease = new FeedLease(sender, memory, limits.bufferedBytes());
+        // A new one looks up the feed's shards, and so checks the key, before it takes any page that was read ahead.
         Feeds feeds = new Feeds(lease, key, backend.cluster(), backend.bulk());
         if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
             acquire(pages, "feed pages");
             return feeds.pageAsync(scope, cursor, limit).whenComplete((_, _) -> {
                 lease.close();
                 pages.release();
-            }).thenApply(batch -> Response.json(200, page(batch)));
+            }).thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
         String lastSeen = call.headers().get("last-event-id", "");
@@ -113,8 +119,8 @@ final class FeedEndpoints {
         }
     }
 
-    static byte[] page(FeedBatch batch) {
-        return EventJson.page(batch.events(), true, json -> {
+    static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {
+        return EventJson.page(batch.events(), true, breaks, json -> {
             json.writeStringField("cursor", batch.cursor());
             json.writeBooleanField("more", batch.more());
         });

@@ -3,6 +3,7 @@ package dev.hawser.node.http;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.Feeds;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,7 +16,6 @@ final class FeedLease implements Feeds.Sender {
     /** Needs no share, so readers that keep up go on while others hold all the memory. */
     private static final long FREE_BYTES = 128 << 10;
     private static final int SHORT_PAGE_EVENTS = 8;
-    private static final int EVENT_OVERHEAD_BYTES = 512;
 
     private final Feeds.Sender sender;
     private final AtomicLong available;
@@ -67,7 +67,7 @@ final class FeedLease implements Feeds.Sender {
     }
 
     private boolean admit(Reply.FeedPage page) {
-        long bytes = page.events().stream().mapToLong(each -> each.event().data().length + EVENT_OVERHEAD_BYTES).sum();
+        long bytes = StoredEvent.memory(page.events());
         synchronized (this) {
             boolean fits = !closed && resize(fetched + sending + bytes);
             fetched += fits ? bytes : 0;

@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.client.feed.ReadAhead;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,8 +30,9 @@ final class HttpApi {
         this.backend = backend;
         this.limits = limits;
         admission = new Admission(limits);
-        feeds = new FeedEndpoints(backend, limits);
-        StreamEndpoints streams = new StreamEndpoints(backend);
+        ReadAhead ahead = new ReadAhead(limits.bufferedBytes() / 2);
+        feeds = new FeedEndpoints(backend, limits, ahead);
+        StreamEndpoints streams = new StreamEndpoints(backend, ahead);
         router.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
                 .add("GET", STREAM + "/receipt", streams::receipt)

@@ -6,7 +6,7 @@ import java.time.Duration;
  * What one node spends on HTTP callers.
  *
  * @param bufferedBytes for bodies on their way in and replies on their way out, over all connections; and as much
- *     again for events fetched for feeds
+ *     again for events fetched for feeds, and half as much for pages read ahead
  * @param feeds event streams and feed pages being served at once
  * @param idle the time to send a request's head, counted from the last reply
  * @param transfer the time to send a body, or to take a reply

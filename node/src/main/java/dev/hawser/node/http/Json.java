@@ -6,12 +6,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import dev.hawser.api.Limits;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 
 /** Jackson's streaming API, set up so that payloads pass through it unchanged. */
 final class Json {
@@ -47,19 +44,5 @@ final class Json {
     static JsonParser parser(byte[] bytes, int start) throws IOException {
         // A factory remembers the keys that its parsers saw. Callers choose those, so each parser gets its own.
         return FACTORY.copy().createParser(bytes, start, bytes.length - start);
-    }
-
-    /** Jackson lets overlong forms and encoded surrogates through, which other parsers refuse. */
-    static boolean isUtf8(byte[] bytes) {
-        return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
-    }
-
-    /** Whether the bytes are exactly one JSON value, and so are safe to place inside a reply. */
-    static boolean isValue(byte[] bytes) {
-        try (JsonParser parser = parser(bytes, 0)) {
-            return parser.nextToken() != null && parser.skipChildren().nextToken() == null && isUtf8(bytes);
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

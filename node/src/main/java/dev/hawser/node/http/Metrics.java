@@ -50,7 +50,7 @@ final class Metrics {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), Map.of(), null);
+        return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), Map.of());
     }
 
     private void work(Counters counters) {

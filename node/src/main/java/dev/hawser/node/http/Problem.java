@@ -89,6 +89,6 @@ final class Problem extends RuntimeException {
                 json.writeNumberField("current_version", currentVersion);
             }
         });
-        return new Response(status, "application/problem+json", body, headers, null);
+        return new Response(status, "application/problem+json", body, headers);
     }
 }

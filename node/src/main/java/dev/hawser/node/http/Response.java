@@ -1,6 +1,8 @@
 package dev.hawser.node.http;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,22 +10,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * An endpoint's answer.
  *
+ * @param body in pieces, so that a large one is never copied just to join it
  * @param rest the endless remainder of the body, or null if {@code body} is all of it
  */
-record Response(int status, String contentType, byte[] body, Map<String, String> headers, @Nullable Chunks rest) {
+record Response(int status, String contentType, List<ByteBuffer> body, Map<String, String> headers,
+        @Nullable Chunks rest) {
+    private static final String JSON = "application/json";
+
     /** Asked for the next chunk only when the last one has been sent, which is what holds back a slow reader. */
     interface Chunks {
-        /** Completes with an empty array at the end. */
-        CompletableFuture<byte[]> next();
+        /** Completes with no pieces at the end. */
+        CompletableFuture<List<ByteBuffer>> next();
 
         void close();
     }
 
+    Response(int status, String contentType, byte[] body, Map<String, String> headers) {
+        this(status, contentType, List.of(ByteBuffer.wrap(body)), headers, null);
+    }
+
     static Response json(int status, byte[] body) {
-        return new Response(status, "application/json", body, Map.of(), null);
+        return new Response(status, JSON, body, Map.of());
+    }
+
+    static Response page(List<ByteBuffer> pieces) {
+        return new Response(200, JSON, pieces, Map.of(), null);
     }
 
     static Response text(String text) {
-        return new Response(200, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8), Map.of(), null);
+        return new Response(200, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8), Map.of());
+    }
+
+    static int length(List<ByteBuffer> pieces) {
+        int length = 0;
+        for (ByteBuffer piece : pieces) {
+            length += piece.remaining();
+        }
+        return length;
     }
 }

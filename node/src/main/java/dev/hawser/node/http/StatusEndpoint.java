@@ -40,7 +40,7 @@ final class StatusEndpoint implements Router.Endpoint {
             StatusPage page = new StatusPage(status, backend.cluster(), Instant.now());
             return new Response(200, "text/html; charset=utf-8",
                     (view == null ? page.overview() : page.allNodes()).getBytes(StandardCharsets.UTF_8),
-                    Map.of("content-security-policy", StatusPage.CONTENT_SECURITY_POLICY), null);
+                    Map.of("content-security-policy", StatusPage.CONTENT_SECURITY_POLICY));
         }, backend.bulk());
     }
 

@@ -3,16 +3,20 @@ package dev.hawser.node.http;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.node.proofs.ProofCalls;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends to a stream, and reads it. */
 final class StreamEndpoints {
-    private static final int SHORT_PAGE_EVENTS = 100;
+    private static final int SHORT_PAGE_BYTES = 64 << 10;
 
     private final Backend backend;
+    private final StreamPages pages;
 
-    StreamEndpoints(Backend backend) {
+    StreamEndpoints(Backend backend, ReadAhead ahead) {
+        pages = new StreamPages(backend, ahead);
         this.backend = backend;
     }
 
@@ -36,8 +40,11 @@ final class StreamEndpoints {
         target.allow("from", "limit", "direction", "token");
         Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
                 target.number("from", 0, 0), target.limit(), backward(target), target.text("token"));
-        return backend.send(read).thenApplyAsync(reply -> page(Problem.expect(Reply.Page.class, reply)),
-                read.limit() > SHORT_PAGE_EVENTS ? backend.bulk() : call.loop());
+        return pages.read(read).thenCompose(reply -> {
+            Reply.Page page = Problem.expect(Reply.Page.class, reply);
+            return CompletableFuture.supplyAsync(() -> page(page),
+                    StoredEvent.memory(page.events()) > SHORT_PAGE_BYTES ? backend.bulk() : call.loop());
+        });
     }
 
     CompletableFuture<Response> receipt(Call call) {
@@ -73,7 +80,7 @@ final class StreamEndpoints {
     }
 
     private static Response page(Reply.Page page) {
-        return Response.json(200, EventJson.page(page.events(), false, json -> {
+        return Response.page(EventJson.page(page.events(), false, EventJson.Breaks.KEPT, json -> {
             if (page.next() == 0) {
                 json.writeNullField("next");
             } else {

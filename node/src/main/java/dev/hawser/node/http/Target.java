@@ -87,7 +87,7 @@ record Target(List<String> path, Map<String, String> query) {
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest(Problem.quote(text) + " has a bad percent escape; write a percent sign as %25");
         }
-        if (!Json.isUtf8(bytes)) {
+        if (!JsonText.isUtf8(bytes)) {
             throw Problem.badRequest(Problem.quote(text) + " is not percent-encoded UTF-8");
         }
         return new String(bytes, StandardCharsets.UTF_8);

@@ -32,7 +32,7 @@ class AppendBodyTest {
                 "\uFEFF\r\n{ \"events\" : [ { \"type\" : \"請\" , \"data\" :\r\n %s \r\n} ] }\r\n\r\n")) {
             Event event = parse(frame.formatted(value)).events().getFirst();
             assertEquals(value, event.text());
-            assertTrue(Json.isValue(event.data()));
+            assertTrue(JsonTextTest.isValue(event.data()));
         }
     }
 
@@ -90,12 +90,12 @@ class AppendBodyTest {
             "\uFEFF1",
             "\"\n\"", "01", "tru", "1\0", "\"\\x\"", "[1,]", "}", "{} x"})
     void whatIsNotOneValueIsNeverPlacedInAReply(String stored) {
-        assertFalse(Json.isValue(stored.getBytes(UTF_8)));
+        assertFalse(JsonTextTest.isValue(stored.getBytes(UTF_8)));
     }
 
     @Test
     void overlongUtf8IsNotAValue() {
-        assertFalse(Json.isValue(new byte[]{'"', (byte) 0xC0, (byte) 0xA2, '"'}));
+        assertFalse(JsonTextTest.isValue(new byte[]{'"', (byte) 0xC0, (byte) 0xA2, '"'}));
     }
 
     private static AppendBody parse(String body) {

@@ -33,9 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Each feature, small and large: how it is used, and what its answer must be. */
 final class Features {
-    static final int EVENT_BYTES = 2048;
+
     private static final int SMALL_BYTES = 200;
     private static final int FEW = 10;
+    private static final int FEW_BYTES = 2048;
     private static final int WIDE_SHARDS = 64;
     private static final int WIDE_STREAMS = 1000;
     private static final String FIRST = Written.stream(0);
@@ -58,13 +59,13 @@ final class Features {
         shards = admin.client().routes().shards().size();
     }
 
-    /** {@code many} is the number of events in a large read. */
-    void timeAll(int many, Path scratch) throws IOException, InterruptedException {
+    /** A large read is of {@code many} events, each of {@code eventBytes}. */
+    void timeAll(int many, int eventBytes, Path scratch) throws IOException, InterruptedException {
         String start = endOfAllTenants(null);
-        Written deep = Written.fill(admin.client(), newTenant(1), 1, many, EVENT_BYTES);
-        Written wide = Written.fill(admin.client(), newTenant(WIDE_SHARDS), WIDE_STREAMS, many, EVENT_BYTES);
+        Written deep = Written.fill(admin.client(), newTenant(1), 1, many, eventBytes);
+        Written wide = Written.fill(admin.client(), newTenant(WIDE_SHARDS), WIDE_STREAMS, many, eventBytes);
         String beforeFew = endOfAllTenants(start);
-        Written few = Written.fill(admin.client(), newTenant(1), 1, FEW, EVENT_BYTES);
+        Written few = Written.fill(admin.client(), newTenant(1), 1, FEW, FEW_BYTES);
 
         for (Written stream : List.of(few, deep)) {
             deliver("Scan", stream, user -> user.scan(stream.tenant(), FIRST));
@@ -87,7 +88,7 @@ final class Features {
             oneEvent(bytes, scratch.resolve("receipt"));
         }
         for (Written tenant : List.of(few, wide)) {
-            export(tenant, scratch.resolve("export"));
+            export(tenant, scratch.resolve(tenant.tenant()));
         }
         status();
     }
@@ -183,6 +184,9 @@ final class Features {
             Files.deleteIfExists(file);
             return says(command.run("export " + tenant.tenant() + " --out", file), whole);
         });
+        if (!Files.exists(file)) {
+            command.run("export " + tenant.tenant() + " --out", file);
+        }
         timings.time(row("Verify an export", tenant), command.name(), () -> says(command.run("verify", file), whole));
     }
 

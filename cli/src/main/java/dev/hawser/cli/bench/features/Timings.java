@@ -36,16 +36,21 @@ final class Timings {
 
     private final List<Timing> all = new ArrayList<>();
     private final Duration each;
+    private final String only;
     private final Consumer<String> progress;
 
-    /** A use is repeated until it has taken {@code each} in all. */
-    Timings(Duration each, Consumer<String> progress) {
+    /** A use is repeated until it has taken {@code each} in all. Rows that do not mention {@code only} are left out. */
+    Timings(Duration each, String only, Consumer<String> progress) {
+        this.only = only;
         this.each = each;
         this.progress = progress;
     }
 
     void time(Row row, String via, Use use) throws IOException, InterruptedException {
         String what = row.feature + " (" + row.size + ") through " + via;
+        if (!row.feature.contains(only) && !row.size.contains(only)) {
+            return;
+        }
         progress.accept(what);
         List<Long> nanos = new ArrayList<>();
         long total = 0;

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** Events that were acknowledged, against which a delivery is checked. */
 record Written(List<StoredEvent> events) {
     private static final int APPENDS_AT_ONCE = 512;
+    private static final int BYTES_AT_ONCE = 1 << 20;
     private static final int DISTINCT_PAYLOADS = 1009;
 
     static Written of(String tenant, String stream, long version, Event event) {
@@ -28,9 +29,10 @@ record Written(List<StoredEvent> events) {
         List<byte[]> payloads = Stream.generate(() -> invoice(bytes).data()).limit(Math.min(count, DISTINCT_PAYLOADS))
                 .toList();
         List<CompletableFuture<StoredEvent>> appends = new ArrayList<>();
+        int atOnce = Math.clamp(BYTES_AT_ONCE / bytes, 1, APPENDS_AT_ONCE);
         for (int i = 0; i < count; i++) {
-            if (i >= APPENDS_AT_ONCE) {
-                appends.get(i - APPENDS_AT_ONCE).join();
+            if (i >= atOnce) {
+                appends.get(i - atOnce).join();
             }
             String stream = stream(i % streams);
             Event event = new Event(Events.newId(), "Invoiced", payloads.get(i % payloads.size()), true);
@@ -62,7 +64,7 @@ record Written(List<StoredEvent> events) {
     }
 
     long bytes() {
-        return events.stream().mapToLong(stored -> stored.event().data().length).sum();
+        return StoredEvent.dataBytes(events);
     }
 
     Written only(int position) {

@@ -34,7 +34,7 @@ class AnswersTest {
 
     @Test
     void aWrongAnswerEndsTheRun() {
-        Timings timings = new Timings(Duration.ZERO, _ -> {});
+        Timings timings = new Timings(Duration.ZERO, "", _ -> {});
         assertEquals("wrong answer: Read (200 B) through HTTP", assertThrows(CliException.class,
                 () -> timings.time(new Timings.Row("Read", "200 B", 0), "HTTP", () -> () -> false)).getMessage());
     }
@@ -44,6 +44,6 @@ class AnswersTest {
     }
 
     private static String json(StoredEvent event) {
-        return new String(EventJson.line(event, true), UTF_8);
+        return EventJson.line(event);
     }
 }

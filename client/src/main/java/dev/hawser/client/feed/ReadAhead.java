@@ -1,0 +1,168 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the pages that a reader is about to ask for. Committed events never change, so any page that covers the
+ * position asked for will do, and a wrong guess costs only time. Only a fresh answer ever says that there is no more.
+ *
+ * <p>It is shared by many readers and holds at most its budget. What nobody asks for is dropped within seconds.
+ */
+public final class ReadAhead {
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Readers of small pages would not gain, and are too many to remember. */
+    private static final int SMALL_PAGE_BYTES = 32 << 10;
+    private static final int TRACK_BYTES = 4 << 10;
+
+    /** A sequence of events, such as a shard's feed. Equal sources give the same events to the same credential. */
+    public interface Source {
+        /** A {@link Reply.FeedPage} of events after a position, from any replica, or a refusal. */
+        CompletableFuture<Reply> guess(long after, int limit);
+
+        /** Where an event stands. Events that share a position are never parted. */
+        long position(StoredEvent event);
+    }
+
+    private record Shard(Feeds.Sender sender, String key, @Nullable String tenant, @Nullable String stream,
+            int id) implements Source {
+        @Override
+        public CompletableFuture<Reply> guess(long after, int limit) {
+            return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, Shards.ANY_PREFIX));
+        }
+
+        @Override
+        public long position(StoredEvent event) {
+            return event.index();
+        }
+    }
+
+    private final Map<Source, Track> tracks = new HashMap<>();
+    private final Track.Budget budget;
+    private boolean sweeping;
+
+    public ReadAhead(long bytes) {
+        budget = new Track.Budget(bytes);
+    }
+
+    /** The sender, with its feeds read ahead. */
+    public Feeds.Sender over(Feeds.Sender sender) {
+        return request -> {
+            // A follower of many shards fetches them side by side already.
+            if (!(request instanceof Request.Feed feed) || feed.limit() == 0
+                    || feed.waitMillis() == Shards.ANY_PREFIX) {
+                return sender.send(request);
+            }
+            Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.shard());
+            return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
+                    ? CompletableFuture.completedFuture(held)
+                    : sender.send(feed).thenApply(reply -> {
+                        if (reply instanceof Reply.FeedPage page) {
+                            fetched(shard, feed.after(), feed.limit(), page);
+                        }
+                        return reply;
+                    }));
+        };
+    }
+
+    /** The events after a position if they were guessed. If not, fetch them and call {@link #fetched}. */
+    public CompletableFuture<Reply.@Nullable FeedPage> take(Source source, long after, int limit) {
+        Track.Page held;
+        synchronized (this) {
+            Track track = tracks.get(source);
+            held = track == null ? null : track.nearest(after);
+        }
+        if (held == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return held.reply.thenApply(reply -> {
+            if (!(reply instanceof Reply.FeedPage page) || page.through() <= after) {
+                return null;
+            }
+            advance(source, held, page, after);
+            return part(source, page, after, limit);
+        });
+    }
+
+    /** Notes a page that a reader had to fetch for itself. */
+    public void fetched(Source source, long after, int limit, Reply.FeedPage page) {
+        Track.Page fresh = new Track.Page(after, limit);
+        fresh.reply.complete(page);
+        synchronized (this) {
+            if (!page.more()) {
+                forget(source);
+            } else if (!tracks.containsKey(source) && StoredEvent.memory(page.events()) > SMALL_PAGE_BYTES
+                    && budget.take(TRACK_BYTES)) {
+                tracks.put(source, new Track(budget));
+                sweepLater();
+            }
+        }
+        advance(source, fresh, page, after);
+    }
+
+    /** Requests go out after the lock is released: their answers may come on a thread that must never wait. */
+    private void advance(Source source, Track.Page read, Reply.FeedPage page, long after) {
+        Track track;
+        List<Track.Page> wanted;
+        synchronized (this) {
+            track = tracks.get(source);
+            if (track == null) {
+                return;
+            }
+            wanted = track.advance(read, page, after);
+        }
+        for (Track.Page next : wanted) {
+            CompletableFuture<Reply> unused = source.guess(next.after, next.limit).whenComplete((reply, error) -> {
+                synchronized (this) {
+                    track.arrived(next, reply instanceof Reply.FeedPage got ? StoredEvent.memory(got.events()) : 0);
+                }
+                next.reply.complete(error == null ? reply : Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
+            });
+        }
+    }
+
+    private static Reply.FeedPage part(Source source, Reply.FeedPage page, long after, int limit) {
+        List<StoredEvent> events = page.events();
+        int from = 0;
+        while (from < events.size() && source.position(events.get(from)) <= after) {
+            from++;
+        }
+        int to = Math.min(events.size(), from + limit);
+        while (to < events.size() && source.position(events.get(to)) == source.position(events.get(to - 1))) {
+            to++;
+        }
+        return new Reply.FeedPage(events.subList(from, to),
+                to == events.size() ? page.through() : source.position(events.get(to - 1)), true);
+    }
+
+    private void forget(Source source) {
+        Track track = tracks.remove(source);
+        if (track != null) {
+            track.clear();
+            budget.give(TRACK_BYTES);
+        }
+    }
+
+    private void sweepLater() {
+        if (!sweeping && !tracks.isEmpty()) {
+            sweeping = true;
+            CompletableFuture.delayedExecutor(IDLE_NANOS, TimeUnit.NANOSECONDS, Runnable::run).execute(this::sweep);
+        }
+    }
+
+    private synchronized void sweep() {
+        long now = System.nanoTime();
+        tracks.entrySet().stream().filter(each -> now - each.getValue().usedAt() >= IDLE_NANOS).map(Map.Entry::getKey)
+                .toList().forEach(this::forget);
+        sweeping = false;
+        sweepLater();
+    }
+}

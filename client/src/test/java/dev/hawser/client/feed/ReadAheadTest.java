@@ -1,0 +1,107 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadAheadTest {
+    private static final byte[] DATA = new byte[8 << 10];
+
+    /** Pages of any length, guesses that fail, a replica that lags, a log that grows, and a reader that steps back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void wrongGuessesLeaveNoGapOrRepeat(int seed) {
+        Random random = new Random(seed);
+        AtomicLong committed = new AtomicLong(5000);
+        AtomicInteger guesses = new AtomicInteger();
+        Feeds.Sender ahead = new ReadAhead(seed * (3L << 20)).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            boolean guess = feed.waitMillis() > 0;
+            if (guess && guesses.incrementAndGet() % 10 == 0) {
+                return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.UNAVAILABLE, "away"));
+            }
+            long end = committed.incrementAndGet() - (guess ? random.nextInt(300) : 0);
+            long through = Math.min(end, feed.after() + 1 + random.nextInt(20 * seed));
+            return CompletableFuture.supplyAsync(() -> page(feed.after(), through, through < end));
+        });
+        long after = 0;
+        for (boolean more = true; more;) {
+            long committedBefore = committed.get();
+            Reply.FeedPage page = ask(ahead, "key", after, 1 + random.nextInt(100));
+            assertEquals(page(after, page.through(), true).events(), page.events());
+            after = Math.max(after, page.through() - (random.nextInt(5) == 0 ? 3 : 0));
+            more = page.more();
+            assertTrue(more || page.through() >= committedBefore);
+        }
+        assertTrue(guesses.get() > 10);
+    }
+
+    @Test
+    void guessesBeginWithTheSecondPageAndServeOnlyTheirOwnKey() {
+        List<String> asked = new ArrayList<>();
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            asked.add(feed.key() + feed.after());
+            return CompletableFuture.completedFuture(page(feed.after(), feed.after() + 10, true));
+        });
+        ask(ahead, "a", 0, 20);
+        assertEquals(List.of("a0"), asked);
+        ask(ahead, "a", 10, 20);
+        ask(ahead, "b", 20, 20);
+        ask(ahead, "a", 20, 20);
+        assertEquals(List.of("a0", "a10", "a20", "b20", "a30"), asked);
+    }
+
+    @Test
+    void readersShareOneBudgetWhichComesBackWhenTheyLeave() throws InterruptedException {
+        List<CompletableFuture<Reply>> guesses = new ArrayList<>();
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            if (feed.waitMillis() == 0) {
+                return CompletableFuture.completedFuture(page(feed.after(), feed.after() + 10, true));
+            }
+            guesses.add(new CompletableFuture<>());
+            return guesses.get(guesses.size() - 1);
+        });
+        int reader = 0;
+        for (; reader < 50; reader++) {
+            ask(ahead, "key" + reader, 0, 20);
+            ask(ahead, "key" + reader, 10, 20);
+        }
+        // Each may bring 2 MiB.
+        assertEquals(3, guesses.size());
+        guesses.forEach(guess -> guess.complete(page(20, 200, true)));
+        for (; guesses.size() == 3; reader++) {
+            assertTrue(reader < 500, "the budget was never given back");
+            Thread.sleep(100);
+            ask(ahead, "key" + reader, 0, 20);
+            ask(ahead, "key" + reader, 10, 20);
+        }
+    }
+
+    private static Reply.FeedPage ask(Feeds.Sender sender, String key, long after, int limit) {
+        return (Reply.FeedPage) sender.send(new Request.Feed(key, "t", null, 0, after, limit, 0)).join();
+    }
+
+    /** Each append has two events. */
+    private static Reply.FeedPage page(long after, long through, boolean more) {
+        return new Reply.FeedPage(LongStream.range(2 * after + 2, 2 * through + 2)
+                .mapToObj(version -> new StoredEvent("t", "s", version, version / 2, 0, Event.binary("e", "", DATA)))
+                .toList(), through, more);
+    }
+}
