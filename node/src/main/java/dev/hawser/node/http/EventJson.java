@@ -26,6 +26,17 @@ public final class EventJson {
         DATA_LINES
     }
 
+    private record Piece(int from, int to, int bytes) {
+        ByteBuffer encode(ObjIntConsumer<EventJson> write) {
+            // Leaves room for base64, or for cursors.
+            EventJson json = new EventJson(bytes + bytes / 3);
+            for (int i = from; i < to; i++) {
+                write.accept(json, i);
+            }
+            return ByteBuffer.wrap(json.out.array(), 0, json.out.size());
+        }
+    }
+
     private final WireWriter out;
     private long second = Long.MIN_VALUE;
     private String secondText = "";
@@ -43,7 +54,6 @@ public final class EventJson {
 
     /** Calls {@code write} with the place of each event. That takes longer than fetching them, so cores share it. */
     public static List<ByteBuffer> pieces(List<StoredEvent> events, ObjIntConsumer<EventJson> write) {
-        record Piece(int from, int to, int bytes) {}
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
@@ -53,13 +63,9 @@ public final class EventJson {
             }
             pieces.add(new Piece(from, to, bytes));
         }
-        return (pieces.size() > 1 ? pieces.parallelStream() : pieces.stream()).map(piece -> {
-            EventJson json = new EventJson(piece.bytes + piece.bytes / 8);
-            for (int i = piece.from; i < piece.to; i++) {
-                write.accept(json, i);
-            }
-            return ByteBuffer.wrap(json.out.array(), 0, json.out.size());
-        }).toList();
+        return pieces.size() == 1
+                ? List.of(pieces.getFirst().encode(write))
+                : pieces.parallelStream().map(piece -> piece.encode(write)).toList();
     }
 
     /** An object of the events, and then of other fields. */

@@ -76,9 +76,19 @@ record Target(List<String> path, Map<String, String> query) {
         return query;
     }
 
+    private static boolean isPlain(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            if (next >= 0x80 || next == '%' || next == '+') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Decodes through bytes, since decoding straight to text would give two malformed names the same stream. */
     private static String decode(String text) {
-        if (text.chars().allMatch(c -> c < 0x80 && c != '%' && c != '+')) {
+        if (isPlain(text)) {
             return text;
         }
         byte[] bytes;
