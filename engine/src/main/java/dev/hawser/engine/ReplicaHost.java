@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 final class ReplicaHost implements Host, Peers {
     private static final long CHORE_NANOS = 3_000_000;
+    /** A node that lags is handing its shards over, and their appends are slow until it has. */
+    private static final long LAGGING_CHORE_NANOS = CHORE_NANOS / 8;
     private static final int CHORES_AT_ONCE = 16;
 
     final CampaignWindow campaigns;
@@ -171,7 +173,7 @@ final class ReplicaHost implements Host, Peers {
     public boolean mayStartChore() {
         long waited = Math.min(loop.now() - nextChoreAt, CHORES_AT_ONCE * CHORE_NANOS);
         if (waited >= 0) {
-            nextChoreAt = loop.now() - waited + CHORE_NANOS;
+            nextChoreAt = loop.now() - waited + (prompt(self()) ? CHORE_NANOS : LAGGING_CHORE_NANOS);
         }
         return waited >= 0;
     }

@@ -27,6 +27,10 @@ public record ClusterSpec(int nodes, int shards, int basePort, int zones, int re
                 advertise);
     }
 
+    public ClusterSpec withReplicas(int count) {
+        return new ClusterSpec(nodes, shards, basePort, zones, count, setsPerNode, nodesPerProcess, settings, advertise);
+    }
+
     public ClusterSpec withSetsPerNode(int sets) {
         return new ClusterSpec(nodes, shards, basePort, zones, replicas, sets, nodesPerProcess, settings, advertise);
     }
