@@ -1,10 +1,6 @@
 import dev.hawser.api.Event;
-import dev.hawser.node.NodeConfig;
-import dev.hawser.node.keys.KeyRing;
-import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.cli.demo.StolenLink;
 import dev.hawser.node.keys.NodeKeys;
-import dev.hawser.node.links.Hello;
-import dev.hawser.node.links.Lane;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
@@ -15,20 +11,15 @@ import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.message.Message;
-import dev.hawser.transport.Framed;
 import dev.hawser.transport.Sockets;
-import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoopGroup;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -40,45 +31,9 @@ final class Forgeries {
     private static final int MAX_UNSENT_BYTES = 4 << 20;
     private static final long BURST_NANOS = 1_000_000;
 
-    private static final class Connection extends Framed<Consumer<WireWriter>> {
-        final CompletableFuture<Connection> greeted = new CompletableFuture<>();
-
-        Connection(Sockets.Secured secured) {
-            super(secured.channel());
-            attach(Frame.MAX_BYTES);
-            send(new Hello(Lane.DATA, 1, System.currentTimeMillis(), "")::write);
-        }
-
-        void send(Consumer<WireWriter> frame) {
-            enqueue(frame);
-        }
-
-        @Override
-        protected void received(ByteBuffer frame) {
-            greeted.complete(this);
-        }
-
-        @Override
-        protected void encode(Consumer<WireWriter> frame, WireWriter out) {
-            frame.accept(out);
-        }
-
-        @Override
-        protected boolean sharesFrames() {
-            return false;
-        }
-
-        @Override
-        protected void closed(Throwable cause) {
-            greeted.complete(this);
-        }
-    }
-
     public static void main(String[] args) throws Exception {
-        NodeConfig config = NodeConfig.load(Path.of(args[0]));
-        Path folder = config.bundle().keys();
-        NodeKeys keys = new KeyRing(folder, config.cluster(), config.node(), new KnownTrust(folder, config.cluster())).current();
-        Seal stale = args[1].equals("sealed") ? null : keys.signer().seal(config.cluster());
+        NodeKeys keys = StolenLink.keysOf(Path.of(args[0]));
+        Seal stale = args[1].equals("sealed") ? null : keys.signer().seal(keys.signer().cluster());
         int shards = Integer.parseInt(args[2]);
         long seconds = Long.parseLong(args[4]);
         List<String> ports = Arrays.asList(args).subList(5, args.length);
@@ -89,18 +44,17 @@ final class Forgeries {
         LongAdder sent = new LongAdder();
         try (var senders = Executors.newFixedThreadPool(ports.size())) {
             ports.forEach(port -> senders.execute(() -> {
-                Connection connection = null;
+                StolenLink connection = null;
                 for (long due = start; due < end && System.nanoTime() < end; due += gapNanos) {
                     if (due > System.nanoTime()) {
                         LockSupport.parkNanos(BURST_NANOS);
                     }
                     // A node hangs up on a peer that sends no pulses.
                     if (connection == null || !connection.isOpen()) {
-                        connection = Sockets.dial(loops.next(), keys.dialPeer(), "127.0.0.1:" + port, 5000, Connection::new)
-                                .join().greeted.join();
+                        connection = StolenLink.open(loops.next(), keys, "127.0.0.1:" + port);
                     }
                     if (connection.unsentBytes() < MAX_UNSENT_BYTES) {
-                        connection.send(forge(keys.signer(), stale, shards)::write);
+                        connection.send(forge(keys.signer(), stale, shards));
                         sent.increment();
                     }
                 }

@@ -1,7 +1,7 @@
 # What the scenarios share: a throwaway cluster, loads with a known start, and the line that reports one.
 # A scenario sees its own $name, and the $rate that followed it on the command line, if any.
 
-: "${CAPACITY:=100000}" "${SHARDS:=4096}" "${TENANTS:=40000}" "${SKEW:=0}" "${READS:=1}"
+: "${CAPACITY:=100000}" "${SHARDS:=4096}" "${TENANTS:=40000}" "${SKEW:=0}" "${READS:=1}" "${BYTES:=2048}"
 : "${MEASURE:=15}" "${WARMUP:=6}" "${SETUP:=4}" "${DISK_GB:=25}" "${PORT:=7400}"
 half=$((CAPACITY / 2))
 running=
@@ -102,7 +102,7 @@ load() {
 }
 
 # standard_load REPORT RATE FLAGS...
-standard_load() { load "$@" --tenant-set "skew-$SKEW" --tenants "$TENANTS" --skew "$SKEW"; }
+standard_load() { load "$@" --bytes "$BYTES" --tenant-set "skew-$SKEW" --tenants "$TENANTS" --skew "$SKEW"; }
 
 # Waits for the loads, and fails if one had a wrong answer.
 await_loads() {
@@ -120,3 +120,10 @@ report() {
     [[ $1 == main ]] || label+=/$1
     jq -r --arg name "$label" --arg rate "$(<"$work/$1.rate")" --arg note "${2:-}" -f "$bench/line.jq" "$work/$1.json"
 }
+
+# tool NAME ARGUMENTS...: runs NAME.java with Hawser's classes.
+tool() {
+    "$(jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "$bench/../.cache/builds/current/lib/*" "$bench/$1.java" "${@:2}"
+}
+
+jdk() { "$bench/../dist/src/main/bin/find-java"; }

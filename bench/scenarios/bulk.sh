@@ -82,7 +82,7 @@ scenario_many_streams() {
     for millions in 1 5 5; do
         local MEASURE=$((millions * 1000000 / pace - WARMUP + 1))
         schedule
-        standard_load main "$pace" --streams 2500 --bytes 512
+        BYTES=512 standard_load main "$pace" --streams 2500
         await_loads
         "$jdk/bin/jcmd" "$(pid_of 1)" GC.run >/dev/null
         report main "entries $(metric 1 hawser_entries_stored_total) heap $(($(metric 1 hawser_heap_used_bytes) >> 20)) MiB"

@@ -19,11 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Runs four nodes and the common commands in one process, so that the launcher can record the classes they load. */
+/** Runs six nodes and the common commands in one process, so that the launcher can record the classes they load. */
 public final class Rehearsal {
     private static final int LONG_APPENDS = 24;
-    /** One more than a shard has, so that a move has something to copy. */
-    private static final int NODES = 4;
+    /** Two replica sets, so that a move has something to copy. */
+    private static final int NODES = 6;
 
     private Rehearsal() {}
 
@@ -33,7 +33,7 @@ public final class Rehearsal {
         try (NodeThreads threads = NodeThreads.shared(NODES)) {
             try {
                 LocalCluster cluster = LocalCluster.create(dir, ClusterSpec.of(NODES, 2, Ports.freeBase(NODES))
-                        .withReplicas(NODES - 1).withSettings(Map.of("memory", "16MiB")));
+                        .withReplicas(NODES / 2).withSettings(Map.of("memory", "16MiB")));
                 for (LocalNode node : cluster.nodes()) {
                     nodes.add(Node.start(NodeConfig.load(node.config()), threads));
                 }

@@ -28,7 +28,8 @@ public record ClusterSpec(int nodes, int shards, int basePort, int zones, int re
     }
 
     public ClusterSpec withReplicas(int count) {
-        return new ClusterSpec(nodes, shards, basePort, zones, count, setsPerNode, nodesPerProcess, settings, advertise);
+        return new ClusterSpec(nodes, shards, basePort, zones, count, setsPerNode, nodesPerProcess, settings,
+                advertise);
     }
 
     public ClusterSpec withSetsPerNode(int sets) {
