@@ -35,7 +35,9 @@ final class Link extends Framed<Consumer<WireWriter>> {
     /** The rank of the key that this node showed. */
     final long ownRank;
     /** Frames count only once the peer's key has been found in force. */
-    volatile boolean admitted;
+    private volatile boolean admitted;
+    /** A peer that was admitted may be halfway through any frame when it is shut out. */
+    private volatile boolean everAdmitted;
     /** Set on the pulse thread when the link is installed. */
     long serial;
 
@@ -72,9 +74,19 @@ final class Link extends Framed<Consumer<WireWriter>> {
         return this;
     }
 
+    void admit() {
+        everAdmitted = true;
+        admitted = true;
+    }
+
+    /** Ignores whatever has yet to be read. */
+    void shutOut() {
+        admitted = false;
+    }
+
     /** Closes the link, and ignores whatever of it has yet to be read. */
     void cut() {
-        admitted = false;
+        shutOut();
         close();
     }
 
@@ -149,7 +161,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
 
     @Override
     protected void partlyReceived(int bytes) {
-        if (!admitted && bytes > MAX_HELLO_BYTES && isOpen()) {
+        if (!everAdmitted && bytes > MAX_HELLO_BYTES && isOpen()) {
             fail(new RefusedException(Refusal.OVERSIZED, "a frame before the link is admitted"));
         }
     }

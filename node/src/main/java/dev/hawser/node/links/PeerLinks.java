@@ -221,7 +221,7 @@ public final class PeerLinks implements AutoCloseable {
             return;
         }
         state.attempt = link;
-        link.admitted = true;
+        link.admit();
         link.send(
                 new Hello(lane, settings.boot(), Math.min(state.highestSerial + 1, WireReader.MAX_NUMBER), "")::write);
     }
@@ -256,7 +256,7 @@ public final class PeerLinks implements AutoCloseable {
         }
         if (refusal != null) {
             host.refused(refusal);
-            link.admitted = false;
+            link.shutOut();
             if (!link.dialled) {
                 link.send(new Hello(hello.lane(), settings.boot(), 0, refusal.code())::write);
             }
@@ -276,7 +276,7 @@ public final class PeerLinks implements AutoCloseable {
             state.rebooted(hello.boot());
         }
         link.serial = hello.serial();
-        link.admitted = true;
+        link.admit();
         state.highestSerial = Math.max(state.highestSerial, link.serial);
         if (!link.dialled) {
             link.send(new Hello(hello.lane(), settings.boot(), link.serial, "")::write);

@@ -36,6 +36,8 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     final AtomicInteger losses = new AtomicInteger();
     volatile boolean backlogged;
     volatile boolean enlisted = true;
+    /** Runs on the link's thread, in the middle of a read. */
+    volatile Runnable onFrame = () -> {};
 
     private final EventLoopGroup network = Sockets.loops("test-net", 1);
     private final EventLoopGroup pulses = Sockets.loops("test-pulse", 1);
@@ -63,6 +65,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     public void receive(Peer from, ByteBuffer frame) {
         receivedBytes.addAndGet(frame.remaining());
         frames.add(from.node() + ":" + new WireReader(frame).string());
+        onFrame.run();
     }
 
     @Override

@@ -20,7 +20,9 @@ import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
 import dev.hawser.transport.TlsKey;
 import dev.hawser.transport.Trust;
+import dev.hawser.wire.WireWriter;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -149,6 +152,29 @@ class PeerLinksTest {
         retire(one, new KnownTrust.Facts(List.of(authority.ca(), authority.next().ca()), 1, Map.of()));
         until("its redial is refused", () -> one.refusals.count(Refusal.UNTRUSTED) > 0);
         assertEquals(Map.of(), one.links.linked());
+    }
+
+    @Test
+    void aLinkThatIsCutHalfwayThroughAFrameIsNotCalledOversized() throws Exception {
+        LinkedNode one = start(1);
+        WireWriter hello = new WireWriter();
+        new Hello(Lane.DATA, 7, 1, "").write(hello);
+        Channel link = Sockets.dial(strangers.next(),
+                nodeKey(authority, cluster.genesis().cluster(), 3).dialling(one.trust.peers()), one.address, 5000,
+                secured -> secured.channel()).join();
+        link.writeAndFlush(Unpooled.buffer().writeInt(hello.size()).writeBytes(hello.toBytes()));
+        until("it is admitted", () -> one.links.linked().containsKey(3));
+        one.onFrame = () -> {
+            CompletableFuture<Boolean> cut = new CompletableFuture<>();
+            retire(one, new KnownTrust.Facts(List.of(authority.ca()), 0, Map.of(3, KeyRank.NONE_VALID)));
+            one.links.afterRekeying(() -> cut.complete(true));
+            cut.join();
+        };
+
+        link.writeAndFlush(Unpooled.buffer().writeInt(1).writeByte(0).writeInt(2000).writeZero(1000));
+        until("it is closed", () -> one.losses.get() > 0);
+        one.close();
+        assertEquals(Map.of("retired_key", 1L), one.refusals.byCode());
     }
 
     @Test
