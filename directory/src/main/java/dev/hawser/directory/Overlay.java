@@ -2,15 +2,17 @@ package dev.hawser.directory;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The few links, beside those between shard peers, that carry the directory to every node. They are two rings, one in
  * order of id and one shuffled: the graph has a small diameter, and a node that joins or leaves changes four links.
  */
-final class Overlay {
+public final class Overlay {
     private static final int SEEDS = 5;
 
     private Overlay() {}
@@ -27,6 +29,26 @@ final class Overlay {
         addAdjacent(ring, node, neighbours);
         neighbours.remove(node);
         return neighbours;
+    }
+
+    /** How many of these links lie between each member and the nearest of {@code goals}. */
+    public static Map<Integer, Integer> distances(Topology topology, List<Integer> goals) {
+        List<Integer> byId = topology.members().stream().map(NodeEntry::id).toList();
+        List<Integer> shuffled = byId.stream().sorted(Comparator.comparingLong(Overlay::scramble)).toList();
+        Map<Integer, Integer> distances = new HashMap<>();
+        Set<Integer> reached = new HashSet<>(goals);
+        reached.retainAll(byId);
+        for (int distance = 0; !reached.isEmpty(); distance++) {
+            Set<Integer> next = new HashSet<>();
+            for (int node : reached) {
+                distances.put(node, distance);
+                addAdjacent(byId, node, next);
+                addAdjacent(shuffled, node, next);
+            }
+            next.removeAll(distances.keySet());
+            reached = next;
+        }
+        return distances;
     }
 
     private static void addAdjacent(List<Integer> ring, int node, Set<Integer> into) {

@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
- * On any other node, it passes reports to the peer nearest that leader, so the leader needs no link to every node.
+ * On any other node, it passes reports towards that leader, so the leader needs no link to every node.
  */
 final class DirectoryDesk {
     private static final int MAX_WAITING_REPORTS = 256;
@@ -39,6 +39,7 @@ final class DirectoryDesk {
     private final Flusher flusher;
     private final ShardSet shards;
     private final DirectorySync sync;
+    private final ReportRoutes routes;
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
@@ -52,11 +53,15 @@ final class DirectoryDesk {
         this.flusher = flusher;
         this.shards = shards;
         this.sync = sync;
+        routes = new ReportRoutes(loop, shards);
         reportsDueAt = loop.now();
     }
 
     void report(byte[] record) {
-        relay(new Message.Report(Pulse.UNREACHABLE_HOPS, record));
+        relay(new Message.Report(Pulse.UNREACHABLE_HOPS, false, record));
+        if (routes.alsoByMap()) {
+            relay(new Message.Report(Pulse.UNREACHABLE_HOPS, true, record));
+        }
     }
 
     /** Checking a report costs the leader's loop up to a few signatures, so each peer gets a ration. */
@@ -87,11 +92,10 @@ final class DirectoryDesk {
                 appendReports();
             }
         } else if (report.hopsLeft() > 0) {
-            int hops = shards.liveness.directoryHops();
-            List<Integer> nearer = shards.liveness.peers(pulse -> pulse.directoryHops() < hops);
-            if (!nearer.isEmpty()) {
-                flusher.send(nearer.get(loop.platform.random().nextInt(nearer.size())),
-                        new Message.Report(Math.min(report.hopsLeft(), Pulse.UNREACHABLE_HOPS) - 1, report.record()));
+            int next = report.byMap() ? routes.nextByMap() : routes.nextByPulses();
+            if (next != 0) {
+                flusher.send(next, new Message.Report(Math.min(report.hopsLeft(), Pulse.UNREACHABLE_HOPS) - 1,
+                        report.byMap(), report.record()));
             }
         }
     }

@@ -389,7 +389,7 @@ class HostilePeerTest {
             long version = leader.boot().engine().directory().version();
             Seal seal = liar.signer().seal(Directory.absenceDigest(s.world.cluster(), s.c.node, version));
             for (int copy = 0; copy < 1000; copy++) {
-                s.deliver(liar, leader, new Message.Report(0, Directory.absenceReport(s.c.node, version, seal)));
+                s.deliver(liar, leader, new Message.Report(0, false, Directory.absenceReport(s.c.node, version, seal)));
             }
             s.run(2 * SECOND);
             assertEquals(version + 1, leader.boot().engine().directory().version());

@@ -61,7 +61,7 @@ class LongTailsTest {
     void aNeededMemberTakesABacklogOfSeveralRationsThatCanBeProvedOnTheWay() {
         Stage.play(1, Shape.plain(5, 5, 1), s -> {
             s.isolate(s.c);
-            commit(s, s.key, Stage.TENANT, 1500);
+            commit(s, s.key, Stage.TENANT, 1500, 8);
             s.d.kill();
             s.e.kill();
             s.network.heal();
@@ -81,7 +81,7 @@ class LongTailsTest {
             s.settle();
             s.isolate(s.b, s.c);
             s.run(3 * SECOND);
-            keys.forEach((tenant, key) -> commit(s, key, tenant, 175));
+            keys.forEach((tenant, key) -> commit(s, key, tenant, 100, 12_000));
             s.d.kill();
             s.e.kill();
             s.run(3 * SECOND);
@@ -91,13 +91,14 @@ class LongTailsTest {
         });
     }
 
-    private static void commit(Stage s, String key, String tenant, int entries) {
+    private static void commit(Stage s, String key, String tenant, int entries, int bytes) {
         int shard = s.world.history.directory().tenant(tenant).shards().shardOf(Stage.STREAM);
         Machine leader = s.nodes.stream().filter(node -> node.boot().engine().replica(shard).takesProposals())
                 .findFirst().orElseThrow();
         for (int sent = 0; sent < entries; sent += AT_ONCE) {
             Stream.generate(() -> s.send(leader, new Request.Append(key, tenant, Stage.STREAM,
-                    Request.Append.ANY_VERSION, s.newAppend().events()))).limit(AT_ONCE).toList()
+                    Request.Append.ANY_VERSION, s.newAppend(Request.Append.ANY_VERSION, bytes).events())))
+                    .limit(AT_ONCE).toList()
                     .forEach(call -> assertInstanceOf(Reply.Appended.class, s.await(call)));
         }
     }

@@ -381,6 +381,36 @@ class MembershipFaultsTest {
         });
     }
 
+    /** No move can settle meanwhile, so the third removal would leave two of five. */
+    @Test
+    void removalsInARowStopShortOfAShardsMajority() {
+        Stage.play(8, 1, s -> {
+            Stage.Dam appends = s.dam(Message.Append.class, s.nodes.subList(5, 8).toArray(Machine[]::new));
+            List<Boolean> applied = new ArrayList<>();
+            for (Machine leaving : List.of(s.e, s.d, s.c)) {
+                s.operator.order(List.of(new Change.RemoveNode(leaving.node, s.world.history.directory().version())),
+                        outcome -> applied.add(outcome.refusal() == null));
+                s.until("the order is decided", s.operator::isIdle);
+            }
+            assertEquals(List.of(true, true, false), applied);
+            appends.remove();
+            s.commit(s.a, s.b, s.c);
+        });
+    }
+
+    /** At worst, a node that claims to be next to the directory draws every report that goes by pulses. */
+    @Test
+    void reportsGetPastANodeThatDrawsAndDropsThem() {
+        Stage.play(1, Shape.plain(16, 5, 1), s -> {
+            Machine liar = s.nodes.stream().filter(node -> node.boot().engine().replica(DIRECTORY) != null
+                    && !node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
+            s.dam((_, to, message) -> message instanceof Message.Report report && (to == liar.node || !report.byMap()));
+            s.operator.rotateKeys(Stage.ids(s.nodes.toArray(Machine[]::new)));
+            s.within(60 * SECOND, "every old key is retired", () -> s.nodes.stream()
+                    .allMatch(node -> s.world.history.directory().keyFloor(node.node) > 1));
+        });
+    }
+
     @Test
     void aNodeThatStaysAwayIsReplaced() {
         Stage.play(new Shape(6, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {

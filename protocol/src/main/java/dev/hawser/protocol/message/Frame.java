@@ -78,7 +78,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
-            case Report m -> out.u8(15).u8(m.hopsLeft()).bytes(m.record());
+            case Report m -> out.u8(15).u8(m.hopsLeft()).bool(m.byMap()).bytes(m.record());
         }
     }
 
@@ -105,7 +105,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 12 -> new Pull(in.number());
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));
-            case 15 -> new Report(in.u8(), in.bytes());
+            case 15 -> new Report(in.u8(), in.bool(), in.bytes());
             default -> throw new MalformedException("unknown message");
         };
     }

@@ -116,6 +116,10 @@ public sealed interface Message {
     /** The sender has been vouched for. */
     record Vouched(Vouch vouch) implements Message {}
 
-    /** Passed from node to node towards the directory's leader: a finished move, say. It carries its own evidence. */
-    record Report(int hopsLeft, byte[] record) implements Message {}
+    /**
+     * Passed from node to node towards the directory's leader: a finished move, say. It carries its own evidence.
+     *
+     * @param byMap whether its way is chosen from the directory, and not from what pulses say
+     */
+    record Report(int hopsLeft, boolean byMap, byte[] record) implements Message {}
 }

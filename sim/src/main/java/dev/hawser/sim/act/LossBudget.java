@@ -41,6 +41,10 @@ final class LossBudget {
         removing.add(machine.node);
     }
 
+    void markSpared(Machine machine) {
+        removing.remove(machine.node);
+    }
+
     boolean isRemoved(Machine machine) {
         return removing.contains(machine.node);
     }

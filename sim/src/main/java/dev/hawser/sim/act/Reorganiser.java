@@ -8,7 +8,9 @@ import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,9 +74,32 @@ final class Reorganiser {
     }
 
     private void remove(Machine machine, List<Integer> active) {
-        if (budget.mayLose(machine) && mayVacate(machine, active) && budget.mayLose(machine)) {
+        if (!budget.mayLose(machine) || !mayVacate(machine, active) || !budget.mayLose(machine)) {
+            return;
+        }
+        Machine rival = world.machine(dice.shuffled(active).getFirst());
+        if (dice.oneIn(2) || !budget.mayLose(rival) || !leaving.add(rival.node)) {
             budget.markRemoved(machine);
             operator.order(Change.RemoveNode.byForce(machine.node));
+        } else {
+            removeOneOf(List.of(machine, rival));
+        }
+    }
+
+    /** Two operators at once have each seen that the shards can spare one node. They may not be able to spare both. */
+    private void removeOneOf(List<Machine> machines) {
+        long checkedAt = world.history.directory().version();
+        Set<Machine> removed = new HashSet<>();
+        for (Machine machine : machines) {
+            budget.markRemoved(machine);
+            operator.order(List.of(new Change.RemoveNode(machine.node, checkedAt)), outcome -> {
+                if (outcome.refusal() != null) {
+                    budget.markSpared(machine);
+                    leaving.remove(machine.node);
+                } else if (removed.add(machine) && removed.size() > 1) {
+                    throw new Violation("one removal at a time", machines + " were removed on the same check");
+                }
+            });
         }
     }
 
