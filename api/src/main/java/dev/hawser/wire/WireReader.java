@@ -118,6 +118,10 @@ public final class WireReader {
     public <T> List<T> list(int limit, Function<WireReader, T> readItem) {
         int count = smallNumber();
         require(count <= limit && count <= buffer.remaining(), "list too long");
+        if (count == 1) {
+            // Most lists have one item, and this one holds it without an array: one cache miss less.
+            return List.of(readItem.apply(this));
+        }
         List<T> items = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             items.add(readItem.apply(this));

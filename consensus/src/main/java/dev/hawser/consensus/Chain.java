@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.quorum.Roster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +39,12 @@ public final class Chain {
     /** The committed reign, then those of the tail. */
     private final List<Reign> reigns = new ArrayList<>(2);
     private final RecentPositions recent;
-    private Position committed;
-    private Position last;
-    private Position synced;
-    private Reign reign;
-    /** Copies of what is above, each of which saves a cache miss for every message. */
+    /** Numbers and not positions, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
+    private long syncedIndex;
     private long lastIndex;
     private long lastTerm;
+    private Reign reign;
     private Reign committedReign;
     private @Nullable Tip tip;
     private int cuts;
@@ -53,10 +52,9 @@ public final class Chain {
     Chain(int shard, Host host, SavedReplica saved) {
         this.shard = shard;
         this.host = host;
-        committed = saved.committed();
-        committedIndex = committed.index();
-        last = committed;
-        recent = new RecentPositions(committedIndex);
+        Position last = saved.committed();
+        committedIndex = last.index();
+        recent = new RecentPositions(last);
         for (List<Position> run : saved.tail()) {
             for (Position position : run) {
                 recent.add(position, position.equals(run.getLast()), committedIndex);
@@ -70,16 +68,16 @@ public final class Chain {
         reign = reigns.getLast();
         committedReign = reigns.getFirst();
         retireReigns();
-        synced = last;
+        syncedIndex = lastIndex;
         tip = saved.tip();
     }
 
     public Position committed() {
-        return committed;
+        return recent.get(committedIndex);
     }
 
     public Position last() {
-        return last;
+        return recent.get(lastIndex);
     }
 
     long committedIndex() {
@@ -95,7 +93,7 @@ public final class Chain {
     }
 
     Position synced() {
-        return synced;
+        return recent.get(syncedIndex);
     }
 
     @Nullable
@@ -143,14 +141,11 @@ public final class Chain {
         if (index > lastIndex) {
             return null;
         }
-        if (index == committedIndex) {
-            return committed;
-        }
         return index == 0 ? Position.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
     }
 
     public boolean holds(Position position) {
-        return position.equals(position(position.index()));
+        return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
     }
 
     /** Whether the log may be cut after this index, which is at most the last. */
@@ -167,16 +162,20 @@ public final class Chain {
         }
         Entry end = run.last();
         for (Entry entry : run.entries()) {
-            recent.add(entry.position(), entry.index() == end.index(), committedIndex);
+            recent.add(entry.position(), entry.index() == end.index(), oldestNeeded());
         }
         if (end.body() instanceof Control control) {
             reign = Reign.of(end, control);
             reigns.add(reign);
         }
-        last = end.position();
-        lastIndex = last.index();
-        lastTerm = last.term();
+        lastIndex = end.index();
+        lastTerm = end.term();
         tip = run.tip();
+    }
+
+    /** A majority of others can commit what this replica has yet to sync. */
+    private long oldestNeeded() {
+        return Math.min(committedIndex, syncedIndex);
     }
 
     /** How often the log has been cut. */
@@ -188,9 +187,9 @@ public final class Chain {
      * Notes a sync that began after {@code cutsThen} cuts, and returns whether it counts. After a later cut, the disk
      * may hold the cut and not yet what followed it, even if that is the same run again.
      */
-    boolean markSynced(Position position, int cutsThen) {
+    boolean markSynced(long index, int cutsThen) {
         if (cuts == cutsThen) {
-            synced = position;
+            syncedIndex = index;
         }
         return cuts == cutsThen;
     }
@@ -216,11 +215,8 @@ public final class Chain {
         reigns.removeIf(dropped -> dropped.index > index);
         reign = reigns.getLast();
         lastIndex = index;
-        last = index == committedIndex ? committed : recent.get(index);
-        lastTerm = last.term();
-        if (synced.index() > index) {
-            synced = last;
-        }
+        lastTerm = last().term();
+        syncedIndex = Math.min(syncedIndex, index);
     }
 
     /** Commits every whole run through {@code index}, and returns whether that is news. */
@@ -232,7 +228,6 @@ public final class Chain {
         if (end <= committedIndex) {
             return false;
         }
-        committed = end == lastIndex ? last : recent.get(end);
         committedIndex = end;
         retireReigns();
         return true;
@@ -246,11 +241,11 @@ public final class Chain {
     }
 
     void tick() {
-        recent.shrink(committedIndex);
+        recent.shrink(oldestNeeded());
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        return depth == 0 ? lastIndex + cuts : recent.prefetch(depth - 1) + reign.index;
+    void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, reign);
+        recent.listParts(parts);
     }
 }

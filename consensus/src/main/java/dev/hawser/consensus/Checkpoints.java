@@ -137,6 +137,10 @@ final class Checkpoints {
         }
     }
 
+    boolean isIdle() {
+        return gatherings.isEmpty() && deferred.isEmpty();
+    }
+
     void tick() {
         Host host = replica.host;
         while (!gatherings.isEmpty() && host.now() - gatherings.getFirst().startedAt > host.timing().patience()) {

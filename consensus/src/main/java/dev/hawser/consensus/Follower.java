@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Standing;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -198,8 +199,8 @@ final class Follower implements Role {
     }
 
     @Override
-    public long prefetch(int depth) {
-        return Prefetch.header(watch);
+    public void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, watch);
     }
 
     @Override

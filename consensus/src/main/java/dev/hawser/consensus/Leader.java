@@ -12,6 +12,7 @@ import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -186,12 +187,9 @@ final class Leader implements Role {
     }
 
     @Override
-    public long prefetch(int depth) {
-        long sum = feeders.length + unsealed.size() + head.index();
-        for (int i = 0; depth > 0 && i < feeders.length; i++) {
-            sum += feeders[i].matched();
-        }
-        return sum;
+    public void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, unsealed, feeders);
+        Collections.addAll(parts, feeders);
     }
 
     @Override

@@ -1,13 +1,12 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Checkpoint;
 
 /** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
 public interface Observer {
-    /** Everything through this position, the end of a run, is committed. */
-    void committed(Position position);
+    /** Everything through this index, the end of a run, is committed. */
+    void committed(long index);
 
     /** The leader, this replica's role or its standing may have changed. */
     void changed();

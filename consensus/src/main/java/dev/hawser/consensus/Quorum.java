@@ -74,10 +74,6 @@ final class Quorum {
         return isEveryone(seats(member -> nodes.test(member.node())), 0);
     }
 
-    long prefetch() {
-        return voters;
-    }
-
     boolean isMajority(int seats) {
         return Integer.bitCount(seats & voters) > Integer.bitCount(voters) / 2
                 && Integer.bitCount(seats & incoming) > Integer.bitCount(incoming) / 2;

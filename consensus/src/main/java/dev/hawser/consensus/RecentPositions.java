@@ -2,9 +2,11 @@ package dev.hawser.consensus;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Position;
+import java.util.Collections;
+import java.util.List;
 
 /**
- * The positions of a replica's uncommitted entries, and of as many committed ones before them as there is room for.
+ * The positions of a replica's newest entries: those that it still needs, and as many before as there is room for.
  * They are plain numbers in a ring, which the collector does not have to trace.
  */
 final class RecentPositions {
@@ -17,15 +19,15 @@ final class RecentPositions {
     private long first;
     private long last;
 
-    /** Starts empty, after an entry. */
-    RecentPositions(long index) {
-        first = index + 1;
-        last = index;
+    /** Starts with the end of a run. */
+    RecentPositions(Position start) {
+        first = start.index();
+        add(start, true, first);
     }
 
-    /** Adds the next position. Those after {@code committed} are kept whatever it takes. */
-    void add(Position position, boolean endsRun, long committed) {
-        if (position.index() - committed > slots) {
+    /** Adds the next position. Those from {@code needed} on are kept whatever it takes. */
+    void add(Position position, boolean endsRun, long needed) {
+        if (position.index() - needed >= slots) {
             resize(slots * 2);
         }
         last = position.index();
@@ -44,8 +46,8 @@ final class RecentPositions {
     }
 
     /** Gives back the room that a burst took. */
-    void shrink(long committed) {
-        if (slots > FEW && last - committed <= slots / 4) {
+    void shrink(long needed) {
+        if (slots > FEW && last - needed <= slots / 4) {
             resize(Math.max(FEW, slots / 2));
         }
     }
@@ -69,6 +71,14 @@ final class RecentPositions {
         return new Position(ring[at] >>> 1, index, new Hash(ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]));
     }
 
+    /** For a position whose index is covered. */
+    boolean holds(Position position) {
+        int at = at(position.index());
+        Hash hash = position.hash();
+        return ring[at] >>> 1 == position.term() && ring[at + 1] == hash.a() && ring[at + 2] == hash.b()
+                && ring[at + 3] == hash.c() && ring[at + 4] == hash.d();
+    }
+
     boolean endsRun(long index) {
         return (ring[at(index)] & 1) == 1;
     }
@@ -77,8 +87,7 @@ final class RecentPositions {
         return ((int) index & (slots - 1)) * WORDS;
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        return depth == 0 ? last : ring[at(last)] + ring[at(last + 1) + WORDS - 1];
+    void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, ring);
     }
 }

@@ -20,6 +20,8 @@ import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
 import dev.hawser.protocol.quorum.Vouch;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ public final class Replica {
     private Role role;
     private Tally tally;
     private int leader;
-    /** Made when first needed, so that most commits have nothing to look at here. */
+    /** Made when needed, so that most commits have nothing to look at here. */
     private @Nullable Checkpoints checkpoints;
     private @Nullable ReadRounds reads;
     /** The key, and all older ones of that node, caught signing two entries for one place. */
@@ -123,14 +125,17 @@ public final class Replica {
     }
 
     private void store(Run run) {
-        Position end = chain.last();
-        int cuts = chain.cuts();
         host.append(run);
-        host.afterSync(shard, () -> {
-            if (chain.markSynced(end, cuts)) {
-                synced();
+        host.afterSync(shard, new Stored(this, chain.lastIndex(), chain.cuts()));
+    }
+
+    private record Stored(Replica replica, long index, int cuts) implements Runnable {
+        @Override
+        public void run() {
+            if (replica.chain.markSynced(index, cuts)) {
+                replica.synced();
             }
-        });
+        }
     }
 
     /**
@@ -172,7 +177,7 @@ public final class Replica {
     void commit(long index) {
         if (chain.commit(index)) {
             refundAfter(chain.lastIndex());
-            observer.committed(chain.committed());
+            observer.committed(chain.committedIndex());
             reviewWaiting();
             if (role instanceof Leader leading) {
                 leading.onCommit();
@@ -221,12 +226,12 @@ public final class Replica {
         }
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        return depth == 0
-                ? term + leader
-                : chain.prefetch(depth - 1) + tally.prefetch(depth - 1) + seat.prefetch(depth - 1)
-                        + (depth == 1 ? Prefetch.header(role) + Prefetch.header(observer) : role.prefetch(depth - 2));
+    /** Adds the objects that an entry or an ack touches, so that a host can load them into the cache beforehand. */
+    public void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, seat, seat.voice());
+        chain.listParts(parts);
+        tally.listParts(parts);
+        role.listParts(parts);
     }
 
     /** Says all that has gathered since the last flush. */
@@ -273,6 +278,7 @@ public final class Replica {
         }
         if (checkpoints != null) {
             checkpoints.tick();
+            checkpoints = checkpoints.isIdle() ? null : checkpoints;
         }
         return role.tick();
     }

@@ -93,9 +93,4 @@ final class Seat {
         voice = changed;
         replica.voiceChanged();
     }
-
-    /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        return depth == 0 ? Prefetch.header(this) : voice.nonce();
-    }
 }

@@ -57,7 +57,7 @@ public final class TailBudget {
         long bytes = 0;
         for (Entry entry : run.entries()) {
             bytes += entry.body() instanceof Batch batch
-                    ? ENTRY_BYTES + EVENT_BYTES * batch.draft().events().size()
+                    ? ENTRY_BYTES + EVENT_BYTES * batch.draft().eventKeys().size()
                     : entry.body().weight();
         }
         return bytes;

@@ -4,6 +4,7 @@ import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,13 +67,8 @@ final class Tally {
         return quorum;
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch(int depth) {
-        return switch (depth) {
-            case 0 -> members;
-            case 1 -> seats.length + quorum.prefetch();
-            default -> seats[seats.length / 3] + seats[2 * seats.length / 3] + seats[seats.length - 1];
-        };
+    void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, seats, quorum);
     }
 
     int members() {

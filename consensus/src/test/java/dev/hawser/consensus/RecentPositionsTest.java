@@ -16,7 +16,7 @@ class RecentPositionsTest {
     void agreesWithAPlainListThroughBurstsCutsAndShrinking() {
         Random random = new Random(1);
         List<Position> log = new ArrayList<>(List.of(new Position(0, 0, Hash.ZERO)));
-        RecentPositions recent = new RecentPositions(0);
+        RecentPositions recent = new RecentPositions(log.getFirst());
         int committed = 0;
         for (int step = 0; step < 2000; step++) {
             int tail = log.size() - 1 - committed;
@@ -36,9 +36,12 @@ class RecentPositionsTest {
             }
             assertFalse(recent.covers(log.size()));
             for (int index = 1; index < log.size(); index++) {
-                assertTrue(index <= committed || recent.covers(index));
+                assertTrue(index < committed || recent.covers(index));
                 if (recent.covers(index)) {
                     assertEquals(log.get(index), recent.get(index));
+                    assertTrue(recent.holds(log.get(index)));
+                    assertFalse(recent.holds(new Position(log.get(index).term(), index, Hash.ZERO)));
+                    assertFalse(recent.holds(new Position(log.get(index).term() + 1, index, log.get(index).hash())));
                     assertEquals(log.get(index).term() % 2 == 0, recent.endsRun(index));
                 }
             }

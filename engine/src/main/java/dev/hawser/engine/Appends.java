@@ -14,6 +14,7 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,12 @@ final class Appends {
         loop = set.loop;
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch() {
-        return proposedBytes + proposed.size();
+    /** See {@link Replica#listParts}. */
+    void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, proposed, quotas);
+        if (written != null) {
+            parts.add(written);
+        }
     }
 
     void submit(PendingAppend append) {

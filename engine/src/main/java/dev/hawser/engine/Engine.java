@@ -103,9 +103,11 @@ public final class Engine {
     }
 
     private void takeArrivals() {
-        flusher.completeSyncs();
         loop.runDeferred();
         loop.runPosted();
+        // Last, so that the replicas are still in the cache when they ack, and a sync that has just ended counts.
+        flusher.completeSyncs();
+        loop.runDeferred();
     }
 
     /** Commits and answers as acks arrive, and speaks once the turn's sync has ended or is clearly slow. */

@@ -1,5 +1,7 @@
 package dev.hawser.engine;
 
+import dev.hawser.consensus.Replica;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
@@ -35,7 +37,7 @@ final class Flusher {
     private final Loop loop;
     private final List<Outgoing> outgoing = new ArrayList<>();
     private final ArrayDeque<Sync> syncs = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> flushing = new ArrayDeque<>();
+    private List<Replica> flushing = new ArrayList<>();
     private final List<Hash> statements = new ArrayList<>();
     private final List<Consumer<Seal>> sealed = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
@@ -61,8 +63,8 @@ final class Flusher {
         signer = newer;
     }
 
-    void atFlush(Runnable task) {
-        flushing.add(task);
+    void atFlush(Replica replica) {
+        flushing.add(replica);
     }
 
     void seal(Hash statement, Consumer<Seal> then) {
@@ -71,12 +73,12 @@ final class Flusher {
     }
 
     void afterSync(Runnable task) {
-        afterSync.add(task);
+        afterSync(Shards.DIRECTORY, task);
     }
 
     void afterSync(int shard, Runnable task) {
         syncing.add(shard);
-        afterSync(task);
+        afterSync.add(task);
     }
 
     /** Asks the link once a frame, since its counters belong to another core. */
@@ -143,8 +145,10 @@ final class Flusher {
 
     /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
     void speak() {
-        for (Runnable task = flushing.poll(); task != null; task = flushing.poll()) {
-            task.run();
+        while (!flushing.isEmpty()) {
+            List<Replica> due = flushing;
+            flushing = new ArrayList<>();
+            loop.prefetch.forEach(due.size(), i -> due.get(i).shard(), i -> due.get(i).flush());
         }
         sealAll();
         if (unsent) {
@@ -192,11 +196,7 @@ final class Flusher {
         while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
             syncedAt = loop.now();
             Sync sync = syncs.removeFirst();
-            for (int shard : sync.shards) {
-                loop.prefetch.want(shard);
-            }
-            loop.prefetch.load();
-            sync.tasks.forEach(Runnable::run);
+            loop.prefetch.forEach(sync.shards.length, i -> sync.shards[i], i -> sync.tasks.get(i).run());
         }
     }
 

@@ -5,7 +5,6 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.consensus.Prefetch;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Tenant;
@@ -200,21 +199,9 @@ final class FrontDoor {
             reply.accept(answer);
         }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
         pending.precedents = Precedents.ahead(loop.store, shard, draft);
-        loop.post(new Submission(id, shard, pending, shards.fairQueue));
+        loop.post(Errand.forAppend(id, pending,
+                () -> shards.fairQueue.submit(draft.tenantId(), () -> shard.appends.submit(pending))));
         return null;
-    }
-
-    private record Submission(int id, HostedShard shard, PendingAppend append, FairQueue queue) implements Errand {
-        @Override
-        public void announce(Prefetch prefetch) {
-            prefetch.want(id);
-            prefetch.note(shard.appends.prefetch() + append.draft.prefetch());
-        }
-
-        @Override
-        public void run() {
-            queue.submit(append.draft.tenantId(), () -> shard.appends.submit(append));
-        }
     }
 
     private @Nullable Reply read(Request.Read read, Tenant tenant, long version, Consumer<Reply> reply) {

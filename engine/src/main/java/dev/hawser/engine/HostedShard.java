@@ -18,11 +18,17 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica on this node, with the client requests that wait on it. */
 final class HostedShard implements Observer {
     private record CommitWait(long index, Waits.Wait pause) {}
+
+    /** Writes without a fence, which would wait for every cache miss of the writes before it. */
+    private static final AtomicLongFieldUpdater<HostedShard> COMMITTED = AtomicLongFieldUpdater
+            .newUpdater(HostedShard.class, "committed");
 
     final int id;
     final Replica replica;
@@ -30,7 +36,8 @@ final class HostedShard implements Observer {
     private final ShardSet set;
     private final Loop loop;
     private final long firstCommit;
-    private final List<CommitWait> commitWaits = new ArrayList<>(0);
+    /** Null while there are none, which spares most commits a cache miss. */
+    private @Nullable List<CommitWait> commitWaits;
     private final Runnable afterCommit = this::afterCommit;
 
     /** These three let other threads serve token reads without the loop. */
@@ -40,6 +47,7 @@ final class HostedShard implements Observer {
     /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
     private volatile int ledBy;
     private boolean leading;
+    private Object[] parts = {};
 
     HostedShard(int id, ShardSet set, SavedReplica saved, long nonce) {
         this.id = id;
@@ -49,6 +57,28 @@ final class HostedShard implements Observer {
         appends = new Appends(this, set);
         committed = saved.committed().index();
         firstCommit = committed;
+        relistParts();
+    }
+
+    /** For {@link Prefetch}. It may be out of date until the next tick, which costs only time. */
+    Object[] parts() {
+        return parts;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void relistParts() {
+        List<Object> now = new ArrayList<>(parts.length);
+        replica.listParts(now);
+        if (leading) {
+            appends.listParts(now);
+        }
+        boolean same = now.size() == parts.length;
+        for (int i = 0; same && i < parts.length; i++) {
+            same = now.get(i) == parts[i];
+        }
+        if (!same) {
+            parts = now.toArray();
+        }
     }
 
     /** The index through which the store's indexes are complete. */
@@ -74,10 +104,10 @@ final class HostedShard implements Observer {
     }
 
     @Override
-    public void committed(Position position) {
-        loop.store.commit(id, position.index());
-        committed = position.index();
-        if (leading || !commitWaits.isEmpty()) {
+    public void committed(long index) {
+        loop.store.commit(id, index);
+        COMMITTED.lazySet(this, index);
+        if (leading || commitWaits != null) {
             loop.later(afterCommit);
         }
     }
@@ -91,16 +121,24 @@ final class HostedShard implements Observer {
     }
 
     private void wakeCommitWaits(long through) {
-        if (commitWaits.isEmpty()) {
-            return;
+        if (commitWaits != null) {
+            List<CommitWait> due = new ArrayList<>();
+            removeCommitWaits(each -> each.index <= through && due.add(each));
+            due.forEach(each -> each.pause.wake());
         }
-        List<CommitWait> due = new ArrayList<>();
-        commitWaits.removeIf(each -> each.index <= through && due.add(each));
-        due.forEach(each -> each.pause.wake());
+    }
+
+    private void removeCommitWaits(Predicate<CommitWait> done) {
+        if (commitWaits != null && commitWaits.removeIf(done) && commitWaits.isEmpty()) {
+            commitWaits = null;
+        }
     }
 
     /** Waits for the commit to reach an index. It also wakes if the replica is dropped. */
     void awaitCommit(long index, long deadline, Runnable woken, Runnable expired) {
+        if (commitWaits == null) {
+            commitWaits = new ArrayList<>(2);
+        }
         commitWaits.add(new CommitWait(index, set.waits.until(deadline, woken, expired)));
     }
 
@@ -132,12 +170,11 @@ final class HostedShard implements Observer {
     }
 
     boolean tick() {
-        if (!commitWaits.isEmpty()) {
-            commitWaits.removeIf(each -> each.pause.isOver());
-        }
+        removeCommitWaits(each -> each.pause.isOver());
         if (answering != replica.answers() || ledBy != otherLeader() || appends.waitInVain()) {
             changed();
         }
+        relistParts();
         return replica.tick();
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.engine;
 
-import dev.hawser.consensus.Prefetch;
 import dev.hawser.protocol.gate.Gate;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Proofs;
@@ -35,13 +34,15 @@ final class Inbound {
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
         List<Verified> passed = gate.admit(from, frame);
-        if (!passed.isEmpty()) {
-            long bytes = Math.max(encodedBytes, entryWeight(passed));
+        for (int at = 0; at < passed.size(); at += Prefetch.WINDOW) {
+            List<Verified> some = List.copyOf(passed.subList(at, Math.min(passed.size(), at + Prefetch.WINDOW)));
+            long bytes = Math.max((long) encodedBytes * some.size() / passed.size(), entryWeight(some));
+            long arrivedAt = loop.platform.nanos();
             waitingBytes.addAndGet(bytes);
-            loop.post(new Arrival(passed, bytes, loop.platform.nanos()));
-            if (loop.settings.frugal()) {
-                loop.platform.wake();
-            }
+            loop.post(Errand.forMessages(some, () -> take(some, bytes, arrivedAt)));
+        }
+        if (!passed.isEmpty() && loop.settings.frugal()) {
+            loop.platform.wake();
         }
     }
 
@@ -56,28 +57,11 @@ final class Inbound {
         return longest;
     }
 
-    /** A frame that has passed the gate, and waits for the loop. */
-    private final class Arrival implements Errand {
-        private final List<Verified> messages;
-        private final long bytes;
-        private final long arrivedAt;
-
-        Arrival(List<Verified> messages, long bytes, long arrivedAt) {
-            this.messages = messages;
-            this.bytes = bytes;
-            this.arrivedAt = arrivedAt;
-        }
-
-        @Override
-        public void announce(Prefetch prefetch) {
-            prefetch.want(messages);
-        }
-
-        @Override
-        public void run() {
-            longestWaitNanos = Math.max(longestWaitNanos, loop.platform.nanos() - arrivedAt);
-            waitingBytes.addAndGet(-bytes);
-            messages.forEach(Inbound.this::dispatch);
+    private void take(List<Verified> messages, long bytes, long arrivedAt) {
+        longestWaitNanos = Math.max(longestWaitNanos, loop.platform.nanos() - arrivedAt);
+        waitingBytes.addAndGet(-bytes);
+        for (int i = 0; i < messages.size(); i++) {
+            dispatch(messages.get(i));
         }
     }
 

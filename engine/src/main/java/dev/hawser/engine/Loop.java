@@ -1,6 +1,5 @@
 package dev.hawser.engine;
 
-import dev.hawser.consensus.Prefetch;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.Store;
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
 final class Loop {
     private static final int REMEMBERED_ALARMS = 32;
-    private static final int TASKS_AT_ONCE = 16;
     private static final long TURN_NANOS = 4_000_000;
 
     final Settings settings;
@@ -23,6 +22,8 @@ final class Loop {
     final Directory directory;
     final Store store;
     final Counters counters = new Counters();
+    /** The replicas held here, each one place after its shard's id. {@link ShardSet} keeps it. */
+    final AtomicReferenceArray<@Nullable HostedShard> hosted;
     final Prefetch prefetch;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -38,7 +39,8 @@ final class Loop {
         this.platform = platform;
         this.directory = directory;
         this.store = store;
-        prefetch = new Prefetch(directory.shardCount());
+        hosted = new AtomicReferenceArray<>(directory.shardCount() + 1);
+        prefetch = new Prefetch(hosted);
         now = platform.nanos();
     }
 
@@ -56,7 +58,6 @@ final class Loop {
     }
 
     void startTurn() {
-        prefetch.newTurn();
         now = platform.nanos();
     }
 
@@ -93,12 +94,17 @@ final class Loop {
     }
 
     private boolean takeSome() {
-        for (Runnable task; taken.size() < TASKS_AT_ONCE && (task = inbox.poll()) != null;) {
+        int replicas = 0;
+        for (Runnable task; replicas < Prefetch.WINDOW && (task = inbox.poll()) != null;) {
             taken.add(task);
+            replicas += task instanceof Errand errand ? errand.shards().length : 1;
         }
         for (Runnable task : taken) {
             if (task instanceof Errand errand) {
-                errand.announce(prefetch);
+                prefetch.load(errand.parts());
+                for (int shard : errand.shards()) {
+                    prefetch.want(shard);
+                }
             }
         }
         prefetch.load();

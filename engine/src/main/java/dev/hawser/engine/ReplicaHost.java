@@ -118,7 +118,7 @@ final class ReplicaHost implements Host, Peers {
 
     @Override
     public void flushSoon(Replica replica) {
-        flusher.atFlush(replica::flush);
+        flusher.atFlush(replica);
     }
 
     @Override

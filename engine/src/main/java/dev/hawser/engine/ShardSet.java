@@ -52,7 +52,7 @@ final class ShardSet {
         throttle = new Throttle(loop.settings, loop.now());
         fairQueue = new FairQueue(loop::now, throttle::targetNanos, loop::later);
         calmTurnAt = loop.now();
-        byId = new AtomicReferenceArray<>(loop.directory.shardCount() + 1);
+        byId = loop.hosted;
     }
 
     /** Only a node's first boot may take an empty disk for new shards; at any other, it has lost them. */
@@ -81,7 +81,6 @@ final class ShardSet {
                     && shard.replica.chain().roster().target() <= loop.directory.orderedGeneration(id)) {
                 // A directory copy that is older than the replica's own roster is no reason to delete anything.
                 byId.set(id + 1, null);
-                loop.prefetch.track(id, null);
                 hosted.remove(shard);
                 shard.drop();
                 loop.store.drop(id);
@@ -98,7 +97,6 @@ final class ShardSet {
         HostedShard shard = new HostedShard(id, this, saved, nonce);
         hosted.add(shard);
         byId.set(id + 1, shard);
-        loop.prefetch.track(id, shard.replica);
     }
 
     /** From any thread. */
@@ -151,13 +149,15 @@ final class ShardSet {
     }
 
     private void tickRestless(int from, int to) {
-        for (int bit = restless.nextSetBit(from); bit >= 0 && bit < to; bit = restless.nextSetBit(bit + 1)) {
+        int[] bits = restless.get(from, to).stream().toArray();
+        loop.prefetch.forEach(bits.length, i -> from + bits[i] - 1, i -> {
+            int bit = from + bits[i];
             HostedShard shard = byId.get(bit);
             restless.clear(bit);
             if (shard != null && shard.tick()) {
                 restless.set(bit);
             }
-        }
+        });
     }
 
     /** Has a replica's timers run at the next tick. */

@@ -3,9 +3,8 @@ package dev.hawser.storage;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.log.Log;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Intake {
     static final int NO_SHARD = Integer.MIN_VALUE;
+    private static final int CHANGES_AT_ONCE = 8;
 
     private static final class Change {
         final long number;
@@ -26,8 +26,12 @@ final class Intake {
         volatile @Nullable Runnable effect;
         /** The change before it with the same slot in {@link #newest}, until that has left the queue. */
         volatile @Nullable Change earlier;
+        /** The next in the queue. The writer reads it only once a volatile write has told it that there is one. */
+        @Nullable
+        Change next;
 
-        Change(long number, int shard, boolean isCommit, long bytesThrough, Runnable effect, @Nullable Change earlier) {
+        Change(long number, int shard, boolean isCommit, long bytesThrough, @Nullable Runnable effect,
+                @Nullable Change earlier) {
             this.number = number;
             this.shard = shard;
             this.isCommit = isCommit;
@@ -37,21 +41,31 @@ final class Intake {
         }
     }
 
+    /** The event loop's end of the queue. Each flush makes a new one, which shares no cache line with the writer's. */
+    private static final class End {
+        Change last;
+        long lastWrite;
+
+        End(Change last, long lastWrite) {
+            this.last = last;
+            this.lastWrite = lastWrite;
+        }
+    }
+
     /** A ticket, and the address that the log must have synced for it. */
     private record Flush(long ticket, long address) {}
 
     private final Log log;
     private final DiskState state;
     private final Runnable onSynced;
-    private final Queue<Change> waiting = new ConcurrentLinkedQueue<>();
     /** Each shard's newest change, so that a lookup need not search the queue. Shards may share a slot. */
     private final AtomicReferenceArray<@Nullable Change> newest;
     // The event loop sets these.
-    private long added;
-    private long lastWrite;
-    private final AtomicLong addedBytes = new AtomicLong();
+    private End end = new End(new Change(0, NO_SHARD, false, 0, null, null), 0);
+    private volatile long flushedBytes;
     private volatile long requested;
     // Whoever holds the lock sets these.
+    private Change lastApplied = end.last;
     private volatile long applied;
     private volatile long appliedBytes;
     // The log's writer sets these.
@@ -68,26 +82,28 @@ final class Intake {
 
     /** A change that adds about so many bytes to the log. */
     void write(int shard, int bytes, Runnable effect) {
-        addedBytes.setRelease(addedBytes.get() + bytes);
-        lastWrite = add(shard, false, effect);
+        end.lastWrite = add(shard, false, bytes, effect);
     }
 
     /** For a rare write that any lookup may depend on. */
     void writeNow(Runnable effect) {
         write(NO_SHARD, 0, effect);
-        applyThrough(lastWrite);
+        applyThrough(end.lastWrite);
     }
 
     /** A commit writes nothing, so it may overtake other shards' changes, and its own shard's earlier commits. */
     void commit(int shard, Runnable effect) {
-        add(shard, true, effect);
+        add(shard, true, 0, effect);
     }
 
-    private long add(int shard, boolean isCommit, Runnable effect) {
-        Change change = new Change(++added, shard, isCommit, addedBytes.get(), effect, newest.get(slot(shard)));
-        waiting.add(change);
+    private long add(int shard, boolean isCommit, int bytes, Runnable effect) {
+        Change last = end.last;
+        Change change = new Change(last.number + 1, shard, isCommit, last.bytesThrough + bytes, effect,
+                newest.getPlain(slot(shard)));
+        last.next = change;
+        end.last = change;
         newest.setRelease(slot(shard), change);
-        return added;
+        return change.number;
     }
 
     private int slot(int shard) {
@@ -95,11 +111,13 @@ final class Intake {
     }
 
     long flush() {
-        if (requested < lastWrite) {
-            requested = added; // The commits too, or the reads that follow them would have to apply them.
+        if (requested < end.lastWrite) {
+            end = new End(end.last, end.lastWrite);
+            flushedBytes = end.last.bytesThrough;
+            requested = end.last.number; // The commits too, or the reads that follow them would have to apply them.
             log.wake();
         }
-        return lastWrite;
+        return end.lastWrite;
     }
 
     /** The writer's part: puts all that a flush wants in the log. */
@@ -133,9 +151,9 @@ final class Intake {
         return synced;
     }
 
+    /** As of the last flush. */
     long waitingBytes() {
-        long done = appliedBytes;
-        return addedBytes.get() - done;
+        return Math.max(0, flushedBytes - appliedBytes);
     }
 
     /** Any thread. Applies all of a shard's changes so far. */
@@ -172,19 +190,25 @@ final class Intake {
         return null;
     }
 
-    /** Takes the lock for one change at a time, so that a lookup never waits for a whole flush. */
+    /** Takes the lock for a few changes at a time, so that a lookup never waits for a whole flush. */
     private void applyThrough(long number) {
         while (applied < number) {
             synchronized (this) {
-                if (applied < number) {
-                    Change change = waiting.remove();
-                    try {
+                Change change = lastApplied;
+                long through = Math.min(number, change.number + CHANGES_AT_ONCE);
+                try {
+                    while (change.number < through) {
+                        Change before = change;
+                        change = Objects.requireNonNull(before.next);
+                        // A dead change that had been tenured would keep all later ones alive.
+                        before.next = null;
                         apply(change);
-                    } finally {
-                        appliedBytes = change.bytesThrough;
-                        applied = change.number;
                         change.earlier = null;
                     }
+                } finally {
+                    lastApplied = change;
+                    appliedBytes = change.bytesThrough;
+                    applied = change.number;
                 }
             }
         }

@@ -154,9 +154,4 @@ public final class Draft {
     public int weight() {
         return weight;
     }
-
-    /** Brings what a leader reads of this into the processor's cache. The result means nothing. */
-    public long prefetch() {
-        return encoded[0] + tenantId.low() + streamKey.low() + eventKeys.getFirst().low() + eventDigests.getFirst().a();
-    }
 }
