@@ -158,7 +158,7 @@ public final class Engine {
         door.tick(flusher.diskStillNanos() > failure / 6);
         sync.tick();
         desk.tick();
-        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), late, loop.now());
+        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();

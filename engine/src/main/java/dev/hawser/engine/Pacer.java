@@ -8,13 +8,10 @@ final class Pacer {
     /** A shorter pause saves less than the timer costs. */
     private static final long MIN_GATHER_NANOS = 250_000;
 
-    private static final double MAX_STRETCH = 4;
-
     private final Settings settings;
     private long entriesThen;
     private long then;
     private double rate;
-    private double stretch = 1;
     private long gatherNanos;
 
     Pacer(Settings settings, long now) {
@@ -22,17 +19,12 @@ final class Pacer {
         then = now;
     }
 
-    /** {@code late} is by how much this turn missed its time. */
-    void observe(long entries, long late, long now) {
+    void observe(long entries, long now) {
         if (now - then >= 10_000_000) {
             rate += ((entries - entriesThen) * 1e9 / (now - then) - rate) / 2;
             entriesThen = entries;
             then = now;
-            if (settings.frugal()) {
-                // Fewer flushes leave more of the core for entries. It settles where half of the turns are late.
-                stretch = Math.clamp(stretch * (late > gatherNanos / 16 ? 1.05 : 1 / 1.05), 1, MAX_STRETCH);
-            }
-            long nanos = (long) (settings.maxGatherMicros() * 1000 * load() * stretch);
+            long nanos = (long) (settings.maxGatherMicros() * 1000 * load());
             gatherNanos = nanos < MIN_GATHER_NANOS ? 0 : nanos;
         }
     }
