@@ -9,9 +9,11 @@ import dev.hawser.directory.Topology;
 import dev.hawser.node.admin.AdminClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
@@ -22,6 +24,8 @@ import java.util.function.IntPredicate;
  * <ul>
  * <li>{@code revoke SECOND TENANT} and {@code remove SECOND NODE} give it at that second of the Unix clock, and print
  * the time from sending it, which is before its commit, until the last node is seen to refuse.
+ * <li>{@code spread [NODE]} orders a remark, or that node's removal, and asks the others in rounds until all have it.
+ * It suits hundreds of nodes, and overstates the time by up to a round.
  * <li>{@code demote NODE} makes the node every shard's last choice of leader.
  * </ul>
  */
@@ -33,6 +37,7 @@ final class Orders {
             switch (args[0]) {
                 case "revoke" -> revoke(admin, Long.parseLong(args[1]), args[2]);
                 case "remove" -> remove(admin, Long.parseLong(args[1]), Integer.parseInt(args[2]));
+                case "spread" -> spread(admin, args.length > 1 ? Integer.parseInt(args[1]) : 0);
                 default -> demote(admin, Integer.parseInt(args[1]));
             }
         }
@@ -80,6 +85,23 @@ final class Orders {
             }
             System.out.println("refused by all " + nodes.size() + " after " + slowest / 1_000_000 + " ms");
         }
+    }
+
+    private static void spread(Admin admin, int removed) throws InterruptedException {
+        AdminClient calls = new AdminClient(admin.client());
+        List<Integer> behind = new ArrayList<>(admin.status().reports().keySet());
+        behind.removeIf(node -> node == removed);
+        int nodes = behind.size();
+        long askedAt = System.nanoTime();
+        long version = Collections.max(calls.versions(behind).join().given().values());
+        long sentAt = System.nanoTime();
+        long index = admin.order(List.of(removed == 0 ? new Change.Remark("spread") : new Change.RemoveNode(removed, version)));
+        while (!behind.isEmpty()) {
+            Map<Integer, Long> versions = calls.versions(behind).join().given();
+            behind.removeIf(node -> versions.getOrDefault(node, 0L) >= index);
+        }
+        System.out.println("at all " + nodes + " after " + (System.nanoTime() - sentAt) / 1_000_000 + " ms; a round takes "
+                + (sentAt - askedAt) / 1_000_000 + " ms");
     }
 
     private static void demote(Admin admin, int demoted) throws InterruptedException {

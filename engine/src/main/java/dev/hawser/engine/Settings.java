@@ -33,7 +33,7 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
             return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes, 1200, busyRate, false);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
-        long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(20_000, failureMillis * 1000 / 24));
+        long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes,
                 gatherMicros, (long) (500 * cores) + 1, true);
     }

@@ -90,7 +90,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             command.addAll(List.of("-Xss256k", "-XX:TrimNativeHeapInterval=2000", "-XX:+UnlockDiagnosticVMOptions",
                     "-XX:ArchiveRelocationMode=0"));
             // The optimising compiler would take half the machine for minutes, to do the same work in every process.
-            command.add("-XX:TieredStopAtLevel=1");
+            command.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dhawser.nativeDigests=true"));
         }
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {

@@ -7,6 +7,8 @@ import java.security.MessageDigest;
 
 /** Finishes digests begun by {@link Domain#begin()}, without allocating buffers. */
 public final class Sha256 {
+    /** The JDK's digest is the faster only once the optimising compiler has given it the processor's instructions. */
+    private static final boolean NATIVE = Boolean.getBoolean("hawser.nativeDigests");
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
     private static final byte[] NOTHING = {};
 
@@ -17,7 +19,9 @@ public final class Sha256 {
 
     private Sha256() {
         try {
-            digest = MessageDigest.getInstance("SHA-256");
+            digest = NATIVE
+                    ? MessageDigest.getInstance("SHA-256", SigningKey.PROVIDER)
+                    : MessageDigest.getInstance("SHA-256");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
