@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * prove any of it. So each sender has a ration for all its shards, and one that abuses it holds up only those.
  */
 public final class TailBudget {
-    /** Measured, for an entry that is alone in its run. */
+    /** About what the replica and the store keep of an entry that is alone in its run. */
     private static final int ENTRY_BYTES = 250;
     private static final int EVENT_BYTES = 16;
     /** Nearly every append is this small and lands on a tail this short. It is not counted, and never refused. */

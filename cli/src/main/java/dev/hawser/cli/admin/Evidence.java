@@ -83,6 +83,11 @@ final class Evidence {
         }
     }
 
+    /** Whether the directory last seen was confirmed. */
+    boolean isConfirmed() {
+        return knownIsConfirmed;
+    }
+
     Topology lastSeen() {
         return (known == null ? bestDirectory() : known).topology();
     }

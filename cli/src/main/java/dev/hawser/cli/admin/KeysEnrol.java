@@ -48,6 +48,9 @@ public final class KeysEnrol extends AdminCommand {
             new AdminClient(client).announce(node, Admin.actor(), action);
             client.call(node, "install-keys", issued.encode());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
+            if (!profile.seeds().contains(entry.spec().client()) && admin.evidence().isConfirmed()) {
+                ProfileFile.refreshSeeds(profilePath(), topology, terminal());
+            }
             if (!admin.record(new Change.Remark(action))) {
                 noteUnlisted();
             } else if (admin.evidence().bestDirectory().topology().node(node).newestRank() < issued.rank()) {

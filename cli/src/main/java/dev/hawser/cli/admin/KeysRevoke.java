@@ -59,6 +59,7 @@ public final class KeysRevoke extends AdminCommand {
             requireSpare(status, cutOff, "Bring those back first; --force revokes regardless.");
         }
         Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)), cutOff);
+        ProfileFile.refreshSeeds(profilePath(), status.topology(), cutOff, terminal());
         if (authority) {
             AuthorityChange.finish(admin, profilePath());
         }

@@ -2,13 +2,13 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.cli.Terminal;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -33,13 +33,22 @@ final class ProfileFile {
 
     /** Swaps removed nodes among the seeds for current ones, so that the profile outlives the founding nodes. */
     static void refreshSeeds(Path file, Topology topology, Terminal terminal) {
-        Set<String> removed = topology.nodes().stream().filter(NodeEntry::removed).map(node -> node.spec().client())
-                .collect(Collectors.toSet());
+        refreshSeeds(file, topology, Set.of(), terminal);
+    }
+
+    /** Also leaves out nodes whose keys were revoked: a client shows its key to a seed before it can know of that. */
+    static void refreshSeeds(Path file, Topology topology, Set<Integer> revoked, Terminal terminal) {
+        Set<String> dropped = topology.nodes().stream().filter(node -> node.removed() || revoked.contains(node.id()))
+                .map(node -> node.spec().client()).collect(Collectors.toSet());
         try {
-            update(file, profile -> profile.withSeeds(Stream
-                    .concat(profile.seeds().stream().filter(seed -> !removed.contains(seed)),
-                            topology.active().stream().map(NodeSpec::client))
-                    .distinct().limit(Math.max(MOST_SEEDS, profile.seeds().size())).toList()));
+            update(file, profile -> {
+                List<String> seeds = Stream
+                        .concat(profile.seeds().stream().filter(seed -> !dropped.contains(seed)),
+                                topology.active().stream().filter(node -> !revoked.contains(node.id()))
+                                        .map(NodeSpec::client))
+                        .distinct().limit(Math.max(MOST_SEEDS, profile.seeds().size())).toList();
+                return seeds.isEmpty() ? profile : profile.withSeeds(seeds);
+            });
         } catch (IOException e) {
             terminal.note("hawser: the change is made, but the seeds in " + file + " could not be updated: " + e);
         }

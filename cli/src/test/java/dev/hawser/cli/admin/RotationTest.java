@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.client.Profile;
@@ -36,9 +37,12 @@ class RotationTest {
             cluster.ok("keys rotate --node 2");
             assertEquals(List.of(2, 3, 2, 2, 2), epochs(cluster));
 
+            String fourth = cluster.running(1).engine().directory().topology().node(4).spec().client();
             cluster.ok("keys revoke --node 4");
+            assertFalse(Profile.load(cluster.profile).seeds().contains(fourth));
             cluster.awaitSaying("hawser keys enrol --node 4");
             cluster.ok("keys enrol --node 4");
+            assertTrue(Profile.load(cluster.profile).seeds().contains(fourth));
             cluster.awaitSaying("is healthy");
             assertTrue(cluster.ok("audit").out().contains(Admin.actor() + ": enrol node 4 with key 4"));
         }

@@ -12,7 +12,11 @@ public record DirectoryMark(int node, long version, int tenants, Hash topology) 
         return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()));
     }
 
-    static Hash digest(Topology topology) {
+    boolean describes(DirectoryView view) {
+        return digest(view.topology()).equals(topology);
+    }
+
+    private static Hash digest(Topology topology) {
         WireWriter out = new WireWriter();
         topology.write(out);
         return Sha256.of(out);

@@ -59,7 +59,7 @@ public record DirectoryPoll(AdminClient calls) {
     private CompletableFuture<Result> compare(DirectoryView held, Set<Integer> others) {
         Set<Integer> asked = new TreeSet<>(others);
         asked.addAll(witnesses(held.topology()));
-        return Answers.until(asked, this::markOf, marks -> agreed(marks.values()).isPresent(), GRACE)
+        return Answers.until(asked, this::markOf, marks -> newestAgreed(marks.values()).size() >= 2, GRACE)
                 .thenCompose(marks -> choose(held, marks.given()));
     }
 
@@ -70,36 +70,42 @@ public record DirectoryPoll(AdminClient calls) {
         });
     }
 
-    private static Optional<Hash> agreed(Collection<DirectoryMark> marks) {
-        return Answers.repeated(marks.stream().map(DirectoryMark::topology).toList());
-    }
-
     private CompletableFuture<Result> choose(DirectoryView held, Map<Integer, DirectoryMark> marks) {
-        List<DirectoryMark> newestFirst = marks.values().stream()
-                .sorted(Comparator.comparingLong(DirectoryMark::version).reversed()).toList();
-        if (newestFirst.isEmpty()) {
+        List<DirectoryMark> same = newestAgreed(marks.values());
+        if (same.isEmpty()) {
             return CompletableFuture.completedFuture(new Result(held, List.of(), Set.of()));
         }
-        Hash wanted = agreed(newestFirst).orElse(newestFirst.getFirst().topology());
-        List<DirectoryMark> same = newestFirst.stream().filter(mark -> mark.topology().equals(wanted)).toList();
-        DirectoryMark lower = same.get(Math.min(1, same.size() - 1));
-        List<Integer> agreeing = same.stream().map(DirectoryMark::node).toList();
-        return fetch(held, wanted, agreeing).thenApply(view -> matches(view, wanted)
-                ? new Result(new DirectoryView(lower.version(), lower.tenants(), view.topology()), agreeing,
-                        marks.keySet())
-                : new Result(view, List.of(), marks.keySet()));
-    }
-
-    /** Ends with the last copy that it got if none matches, as happens when the directory has just moved on. */
-    private CompletableFuture<DirectoryView> fetch(DirectoryView held, Hash wanted, List<Integer> from) {
-        if (from.isEmpty() || matches(held, wanted)) {
-            return CompletableFuture.completedFuture(held);
+        if (same.getFirst().describes(held)) {
+            return CompletableFuture.completedFuture(result(held, same, marks.keySet()));
         }
-        return calls.directoryAt(from.getFirst()).exceptionally(_ -> held)
-                .thenComposeAsync(view -> fetch(view, wanted, from.subList(1, from.size())));
+        return Answers.until(same.stream().map(DirectoryMark::node).toList(), calls::directoryAt,
+                views -> views.values().stream().anyMatch(same.getFirst()::describes), Duration.ZERO)
+                .thenApply(views -> chooseFetched(views.given(), same, marks.keySet())
+                        .orElse(new Result(held, List.of(), marks.keySet())));
     }
 
-    private static boolean matches(DirectoryView view, Hash wanted) {
-        return DirectoryMark.digest(view.topology()).equals(wanted);
+    /** While shards move, the directory may have changed since the marks. The copies must then bear each other out. */
+    private static Optional<Result> chooseFetched(Map<Integer, DirectoryView> views, List<DirectoryMark> same,
+            Set<Integer> answering) {
+        List<DirectoryMark> later = newestAgreed(
+                views.entrySet().stream().map(each -> DirectoryMark.of(each.getKey(), each.getValue())).toList());
+        return Stream.of(same, later).filter(marks -> !marks.isEmpty()).flatMap(marks -> views.values().stream()
+                .filter(marks.getFirst()::describes).map(view -> result(view, marks, answering))).findFirst();
+    }
+
+    /** The marks of the newest topology that two nodes have, or else of the newest; the most advanced first. */
+    private static List<DirectoryMark> newestAgreed(Collection<DirectoryMark> marks) {
+        List<DirectoryMark> newestFirst = marks.stream()
+                .sorted(Comparator.comparingLong(DirectoryMark::version).reversed()).toList();
+        List<Hash> topologies = newestFirst.stream().map(DirectoryMark::topology).toList();
+        return Answers.repeated(topologies).or(() -> topologies.stream().findFirst())
+                .map(wanted -> newestFirst.stream().filter(mark -> mark.topology().equals(wanted)).toList())
+                .orElse(List.of());
+    }
+
+    private static Result result(DirectoryView view, List<DirectoryMark> same, Set<Integer> answering) {
+        DirectoryMark lower = same.get(Math.min(1, same.size() - 1));
+        return new Result(new DirectoryView(lower.version(), lower.tenants(), view.topology()),
+                same.stream().map(DirectoryMark::node).toList(), answering);
     }
 }
