@@ -4,11 +4,8 @@ import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.gate.Rejection;
@@ -114,46 +111,12 @@ public final class Directory implements Membership {
         return decoded != null && ledger.wants(decoded, proofs, version());
     }
 
-    /** Equal for two reports that say the same thing, however their evidence differs. It checks nothing. */
-    public static List<Integer> subjectOf(byte[] record) {
-        return switch (DirectoryRecord.decode(record)) {
-            case DirectoryRecord.Settled(Checkpoint proof) ->
-                List.of(0, proof.claim().shard(), proof.claim().generation());
-            case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
-            case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
-            case null, default -> List.of();
-        };
-    }
-
     /** Decodes a record from {@link Order#sign}, or throws {@link OrderRefusedException} if it would be ignored. */
     public Order openOrder(byte[] record) {
         if (DirectoryRecord.decode(record) instanceof DirectoryRecord.Ordered signed) {
             return ledger.open(signed);
         }
         throw new OrderRefusedException("that is not an order");
-    }
-
-    /** Reports that the generation which the checkpoint names has taken over its shard. */
-    public static byte[] settledReport(Checkpoint checkpoint) {
-        return new DirectoryRecord.Settled(checkpoint).encode();
-    }
-
-    /** Reports a peer away. A report counts for ten minutes; repeat it, with the current version, while it is true. */
-    public static byte[] absenceReport(int absentNode, long directoryVersion, Seal reporter) {
-        return new DirectoryRecord.Absence(absentNode, directoryVersion, reporter).encode();
-    }
-
-    public static Hash absenceDigest(Hash cluster, int absentNode, long directoryVersion) {
-        return Sha256.of(cluster.write(Domain.ABSENCE.begin()).number(absentNode).number(directoryVersion));
-    }
-
-    /** Reports that a node uses the key which made this seal of {@link #keyInUseDigest}; its older keys retire. */
-    public static byte[] keyInUseReport(Seal seal) {
-        return new DirectoryRecord.KeyInUse(seal).encode();
-    }
-
-    public static Hash keyInUseDigest(Hash cluster) {
-        return Sha256.of(cluster.write(Domain.KEY_IN_USE.begin()));
     }
 
     public Genesis genesis() {

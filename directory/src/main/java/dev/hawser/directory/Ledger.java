@@ -45,10 +45,10 @@ final class Ledger {
             }
             case DirectoryRecord.Absence report -> report.version() <= version && !proofs.isRetired(report.reporter())
                     && absences.counts(now, report) && proofs.verifies(report.reporter(),
-                            Directory.absenceDigest(cluster, report.node(), report.version()));
+                            Reports.absenceDigest(cluster, report.node(), report.version()));
             case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
                     && seal.signer().rank() > now.node(seal.node()).keyFloor()
-                    && proofs.verifies(seal, Directory.keyInUseDigest(cluster));
+                    && proofs.verifies(seal, Reports.keyInUseDigest(cluster));
         };
     }
 

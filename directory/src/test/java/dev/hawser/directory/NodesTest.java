@@ -85,7 +85,7 @@ class NodesTest {
         cluster.run(new Change.Place(0, 0, moved));
         Position position = Position.origin(directory.cluster(), 0);
         Claim claim = new Claim(0, position, 1);
-        cluster.commit(Directory.settledReport(new Checkpoint(claim,
+        cluster.commit(Reports.settled(new Checkpoint(claim,
                 old.stream().map(node -> cluster.signer(node).seal(claim.digest(directory.cluster()))).toList())));
         assertTrue(directory.hosts(0, old.getFirst()) && directory.hosts(0, moved.getFirst()));
 

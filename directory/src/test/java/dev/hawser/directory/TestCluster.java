@@ -126,7 +126,7 @@ final class TestCluster {
     }
 
     byte[] settled(int shard) {
-        return Directory.settledReport(
+        return Reports.settled(
                 checkpoint(shard, Position.origin(genesis.cluster(), shard), directory.orderedGeneration(shard)));
     }
 
@@ -137,11 +137,11 @@ final class TestCluster {
 
     byte[] absence(int absent, int reporter) {
         long version = directory.version();
-        return Directory.absenceReport(absent, version,
-                signer(reporter).seal(Directory.absenceDigest(genesis.cluster(), absent, version)));
+        return Reports.absence(absent, version,
+                signer(reporter).seal(Reports.absenceDigest(genesis.cluster(), absent, version)));
     }
 
     byte[] keyInUse(int node, long rank) {
-        return Directory.keyInUseReport(signer(node, rank).seal(Directory.keyInUseDigest(genesis.cluster())));
+        return Reports.keyInUse(signer(node, rank).seal(Reports.keyInUseDigest(genesis.cluster())));
     }
 }

@@ -4,7 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.directory.Directory;
+import dev.hawser.directory.Reports;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
@@ -83,7 +83,7 @@ final class DirectoryDesk {
         }
         HostedShard shard = shards.get(Shards.DIRECTORY);
         if (shard != null && shard.replica.leads()) {
-            List<Integer> subject = Directory.subjectOf(report.record());
+            List<Integer> subject = Reports.subjectOf(report.record());
             if (!takenThisSecond.contains(subject) && loop.directory.wantsReport(report.record())) {
                 takenThisSecond.add(subject);
                 reports.add(report.record());

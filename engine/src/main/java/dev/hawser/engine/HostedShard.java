@@ -5,7 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.consensus.Chain;
 import dev.hawser.consensus.Observer;
 import dev.hawser.consensus.Replica;
-import dev.hawser.directory.Directory;
+import dev.hawser.directory.Reports;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
@@ -189,7 +189,7 @@ final class HostedShard implements Observer {
 
     @Override
     public void settled(Checkpoint checkpoint) {
-        loop.later(() -> set.report(Directory.settledReport(checkpoint)));
+        loop.later(() -> set.report(Reports.settled(checkpoint)));
     }
 
     @Override

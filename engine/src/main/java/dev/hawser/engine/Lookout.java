@@ -1,7 +1,7 @@
 package dev.hawser.engine;
 
-import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
+import dev.hawser.directory.Reports;
 import dev.hawser.directory.Topology;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +70,8 @@ final class Lookout {
         long rank = flusher.signer().enrolment().rank();
         // The report retires the old key, so it waits a turn for the links to change to the new one.
         if (rank == rankSeen && rank > loop.directory.keyFloor(loop.self())) {
-            flusher.seal(Directory.keyInUseDigest(loop.cluster()),
-                    seal -> loop.later(() -> desk.report(Directory.keyInUseReport(seal))));
+            flusher.seal(Reports.keyInUseDigest(loop.cluster()),
+                    seal -> loop.later(() -> desk.report(Reports.keyInUse(seal))));
         }
         rankSeen = rank;
         List<Integer> away = unreachable();
@@ -81,8 +81,8 @@ final class Lookout {
             if (loop.now() - reportAt.computeIfAbsent(node, _ -> loop.now() + grace) >= 0) {
                 reportAt.put(node, loop.now() + Math.min(grace, REPEAT_ABSENCE_NANOS));
                 long version = loop.directory.version();
-                flusher.seal(Directory.absenceDigest(loop.cluster(), node, version),
-                        seal -> loop.later(() -> desk.report(Directory.absenceReport(node, version, seal))));
+                flusher.seal(Reports.absenceDigest(loop.cluster(), node, version),
+                        seal -> loop.later(() -> desk.report(Reports.absence(node, version, seal))));
             }
         }
     }

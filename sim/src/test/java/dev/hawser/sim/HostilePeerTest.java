@@ -17,8 +17,8 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Change;
-import dev.hawser.directory.Directory;
 import dev.hawser.directory.Order;
+import dev.hawser.directory.Reports;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -387,9 +387,9 @@ class HostilePeerTest {
             Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
             Machine liar = leader.equals(s.a) ? s.b : s.a;
             long version = leader.boot().engine().directory().version();
-            Seal seal = liar.signer().seal(Directory.absenceDigest(s.world.cluster(), s.c.node, version));
+            Seal seal = liar.signer().seal(Reports.absenceDigest(s.world.cluster(), s.c.node, version));
             for (int copy = 0; copy < 1000; copy++) {
-                s.deliver(liar, leader, new Message.Report(0, false, Directory.absenceReport(s.c.node, version, seal)));
+                s.deliver(liar, leader, new Message.Report(0, false, Reports.absence(s.c.node, version, seal)));
             }
             s.run(2 * SECOND);
             assertEquals(version + 1, leader.boot().engine().directory().version());
