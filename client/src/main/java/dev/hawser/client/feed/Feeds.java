@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Feeds {
     /** A page stops growing at this much event data. */
     public static final int PAGE_BYTES = 4 * Limits.PAGE_BYTES;
-    private static final long AHEAD_BYTES = 64 << 20;
+    private static final long AHEAD_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     /** Carries a request to a node that can answer it, as {@link HawserClient#send} does. */
     public interface Sender {
