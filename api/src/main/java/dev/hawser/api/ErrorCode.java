@@ -22,6 +22,11 @@ public enum ErrorCode {
         return httpStatus;
     }
 
+    /** Whether asking again can help. */
+    public boolean isPassing() {
+        return httpStatus >= 500 || this == OVERLOADED;
+    }
+
     /** The stable name, such as {@code version_conflict}. */
     public String code() {
         return name().toLowerCase(Locale.ROOT);

@@ -1,6 +1,5 @@
 package dev.hawser.cli.proofs;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.CliException;
 import dev.hawser.client.HawserClient;
@@ -27,7 +26,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 
-/** Fetches the parts of an export. Pages are asked for ahead, and from as few nodes as will do: a tenant's shards lie mixed in each node's log, so every node that serves some reads them all from its disk. */
+/**
+ * Fetches the parts of an export. Pages are asked for ahead, and from as few nodes as will do: a tenant's shards lie
+ * mixed in each node's log, so every node that serves some reads them all from its disk.
+ */
 public final class Exporter {
     private static final int PAGES_AHEAD = 16;
     private static final int CHECKPOINTS_AT_ONCE = 32;
@@ -127,7 +129,7 @@ public final class Exporter {
                 if (!(e.getCause() instanceof HawserException refused)) {
                     throw new IllegalStateException(e.getCause());
                 }
-                if (refused.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus() || System.nanoTime() > deadline) {
+                if (!refused.code().isPassing() || System.nanoTime() > deadline) {
                     throw CliException.failed(refused.getMessage() + "; run the command again to go on");
                 }
                 Thread.sleep(50);

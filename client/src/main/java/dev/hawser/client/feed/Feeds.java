@@ -77,7 +77,7 @@ public final class Feeds {
             Cursor start = Cursor.parse(cursor, cluster, scope, shards.width());
             // One question first, so that a credential that may not read is refused here and not in the first batch.
             return shards.ask(start.place(0), 0, 1).thenApplyAsync(reply -> {
-                if (reply instanceof Reply.Failure failure && !Shards.isPassing(failure)) {
+                if (reply instanceof Reply.Failure failure && !failure.code().isPassing()) {
                     throw HawserException.of(failure);
                 }
                 return new Follower(shards, start, executor).start();

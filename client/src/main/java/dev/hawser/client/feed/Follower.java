@@ -159,7 +159,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private void failed(int slot, Reply.Failure failure) {
-        if (Shards.isPassing(failure)) {
+        if (failure.code().isPassing()) {
             troubles.put(slot, failure);
             CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, executor)
                     .execute(() -> awaitEvents(slot));

@@ -83,7 +83,7 @@ final class Pager {
             Reply reply = replies.get(i).join();
             if (!(reply instanceof Reply.Failure failure)) {
                 take(Slice.of(reached.place(slot), (Reply.FeedPage) reply).first(limit - count));
-            } else if (!Shards.isPassing(failure)) {
+            } else if (!failure.code().isPassing()) {
                 throw HawserException.of(failure);
             } else if (fetched) {
                 trouble = failure;

@@ -1,6 +1,5 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.util.List;
@@ -21,10 +20,5 @@ record Shards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> id
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
         return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
                 limit, waitMillis));
-    }
-
-    /** Whether asking again can help. */
-    static boolean isPassing(Reply.Failure failure) {
-        return failure.code().httpStatus() >= 500 || failure.code() == ErrorCode.OVERLOADED;
     }
 }

@@ -7,10 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -213,11 +210,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void stream(HttpRequest request, Response response, Response.Chunks rest) {
-        HttpResponse start = new DefaultHttpResponse(HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()));
-        describe(start, response, false);
-        HttpUtil.setTransferEncodingChunked(start, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
-        var _ = context.write(start);
+        api.count(response.status());
+        var _ = context.write(Replies.endless(response, request.protocolVersion()));
         send(request.method().equals(HttpMethod.HEAD) ? List.of() : response.body(), rest);
     }
 
@@ -227,7 +221,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> close());
             return;
         }
-        context.writeAndFlush(new DefaultHttpContent(wrap(chunk))).addListener(written -> {
+        context.writeAndFlush(Replies.chunk(chunk, context.alloc())).addListener(written -> {
             if (written.isSuccess()) {
                 allow(api.limits().idle());
                 var _ = rest.next().whenCompleteAsync((next, error) -> send(error == null ? next : List.of(), rest),
@@ -248,27 +242,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private HttpResponse whole(Response response, boolean keepAlive) {
-        HttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()), wrap(response.body()));
-        HttpUtil.setContentLength(message, Response.length(response.body()));
-        describe(message, response, keepAlive);
-        return message;
-    }
-
-    /** TLS takes its input from outside the heap, so this is the only copy. */
-    private ByteBuf wrap(List<ByteBuffer> pieces) {
-        ByteBuf all = context.alloc().directBuffer(Response.length(pieces));
-        pieces.forEach(piece -> all.writeBytes(piece.duplicate()));
-        return all;
-    }
-
-    private void describe(HttpResponse message, Response response, boolean keepAlive) {
         api.count(response.status());
-        message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set("x-content-type-options", "nosniff")
-                .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
-        response.headers().forEach(message.headers()::set);
+        return Replies.whole(response, keepAlive, context.alloc());
     }
 
     private boolean hold(int bytes) {
