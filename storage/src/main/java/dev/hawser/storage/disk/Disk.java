@@ -61,6 +61,11 @@ public interface Disk extends Closeable {
     /** Fills the buffer, or as much of it as the file has. */
     void read(String name, long offset, ByteBuffer into, Access access) throws IOException;
 
+    /**
+     * For the many small reads of a large file, which must not hold up its writes. Bytes past the end read as zeros.
+     */
+    byte[] readPart(String name, long offset, int length) throws IOException;
+
     Mapping map(String name) throws IOException;
 
     /** Creates the file if it is missing. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -15,29 +14,27 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** A real folder, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk {
     private static final int BLOCK_BYTES = 4096;
-    private static final int MAX_OPEN_READERS = 256;
 
     private final Path folder;
     private final FolderLock lock;
     private final FileStore volume;
     private final boolean hasDirectIo;
     private final LongConsumer syncNanos;
-    private final Map<String, FileChannel> readers = new ConcurrentHashMap<>();
+    private final PartReader parts;
 
     private FileDisk(Path folder, FolderLock lock, LongConsumer syncNanos) throws IOException {
         this.syncNanos = syncNanos;
         this.folder = folder;
         this.lock = lock;
+        this.parts = new PartReader(folder);
         this.volume = Files.getFileStore(folder);
         this.hasDirectIo = BLOCK_BYTES % volume.getBlockSize() == 0 && lock.supportsDirectIo();
     }
@@ -93,71 +90,17 @@ public final class FileDisk implements Disk {
 
     @Override
     public void read(String name, long offset, ByteBuffer into, Access access) throws IOException {
-        if (access == Access.DIRECT) {
-            try (FileChannel channel = channel(name, access, StandardOpenOption.READ)) {
-                fill(channel, offset, into);
-            }
-            return;
-        }
-        int start = into.position();
-        boolean interrupted = false;
-        try {
-            while (true) {
-                FileChannel channel = reader(name);
-                try {
-                    fill(channel, offset, into.position(start));
-                    return;
-                } catch (ClosedChannelException e) {
-                    // Readers share a channel, which an eviction or any reader's interrupt closes. That is not damage.
-                    interrupted |= Thread.interrupted();
-                    readers.remove(name, channel);
-                }
-            }
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
+        try (FileChannel channel = channel(name, access, StandardOpenOption.READ)) {
+            long at = offset;
+            do {
+                at += Math.max(0, channel.read(into, at));
+            } while (into.hasRemaining() && at < channel.size());
         }
     }
 
-    private static void fill(FileChannel channel, long offset, ByteBuffer into) throws IOException {
-        long at = offset;
-        do {
-            at += Math.max(0, channel.read(into, at));
-        } while (into.hasRemaining() && at < channel.size());
-    }
-
-    private FileChannel reader(String name) throws IOException {
-        FileChannel channel = readers.get(name);
-        return channel != null ? channel : openReader(name);
-    }
-
-    private synchronized FileChannel openReader(String name) throws IOException {
-        if (!lock.isHeld()) {
-            throw new IOException("the data folder " + folder + " is closed");
-        }
-        FileChannel channel = readers.get(name);
-        if (channel == null) {
-            if (readers.size() >= MAX_OPEN_READERS) {
-                closeReaders();
-            }
-            channel = channel(name, Access.CACHED, StandardOpenOption.READ);
-            readers.put(name, channel);
-        }
-        return channel;
-    }
-
-    private synchronized void closeReader(String name) throws IOException {
-        FileChannel channel = readers.remove(name);
-        if (channel != null) {
-            channel.close();
-        }
-    }
-
-    private void closeReaders() throws IOException {
-        for (String name : readers.keySet()) {
-            closeReader(name);
-        }
+    @Override
+    public byte[] readPart(String name, long offset, int length) throws IOException {
+        return parts.read(name, offset, length);
     }
 
     private FileChannel channel(String name, Access access, OpenOption... options) throws IOException {
@@ -200,13 +143,13 @@ public final class FileDisk implements Disk {
         } catch (IOException e) {
             throw classify(e);
         }
-        closeReader(to);
+        parts.forget(to);
     }
 
     @Override
     public void delete(String name) throws IOException {
         Files.deleteIfExists(folder.resolve(name));
-        closeReader(name);
+        parts.forget(name);
     }
 
     @Override
@@ -239,8 +182,8 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        closeReaders();
+    public void close() throws IOException {
+        parts.close();
         lock.close();
     }
 

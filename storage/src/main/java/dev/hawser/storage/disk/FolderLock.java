@@ -64,10 +64,6 @@ final class FolderLock implements Closeable {
         return directIo;
     }
 
-    synchronized boolean isHeld() {
-        return held;
-    }
-
     @Override
     public synchronized void close() throws IOException {
         if (held) {

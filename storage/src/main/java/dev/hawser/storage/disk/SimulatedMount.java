@@ -41,6 +41,11 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
     }
 
     @Override
+    public byte[] readPart(String name, long offset, int length) throws IOException {
+        return WholeFiles.read(this, name, offset, length);
+    }
+
+    @Override
     public Mapping map(String name) throws IOException {
         SimulatedFile file = disk.find(mount, name);
         MemorySegment bytes = MemorySegment.ofArray(file.bytes()).asSlice(0, file.size());

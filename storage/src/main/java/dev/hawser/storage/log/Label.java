@@ -3,7 +3,6 @@ package dev.hawser.storage.log;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
-import dev.hawser.storage.disk.WholeFiles;
 import dev.hawser.wire.Formats;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
@@ -33,7 +32,7 @@ record Label(Identity identity, long fileBytes, long end, int records) {
 
     /** Returns null if the label is damaged. */
     static @Nullable Label read(Disk disk, String name, long offset) throws IOException {
-        ByteBuffer in = ByteBuffer.wrap(WholeFiles.read(disk, name, offset, BYTES));
+        ByteBuffer in = ByteBuffer.wrap(disk.readPart(name, offset, BYTES));
         if (in.getLong() != MAGIC || in.getInt(CHECK_AT) != Checksums.crc(in, 0, CHECK_AT)) {
             return null;
         }

@@ -39,7 +39,7 @@ public final class Log {
         this.beforeWrite = beforeWrite;
         this.onSynced = onSynced;
         buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
-        reader = new LogReader(files, buffer, Math.clamp(settings.cacheBytes() >> 12, 16, 1 << 16));
+        reader = new LogReader(files, buffer);
         queue = new GroupQueue(files, buffer, settings.groupBytes(), start);
         segments = new SegmentWriter(files, state, settings);
         task = new SerialTask(writer, state, this::step);

@@ -175,6 +175,6 @@ public final class LogFiles {
             offset = table == null ? -1 : table.find(address);
         }
         boolean inFile = offset >= 0 && offset + skip + length <= segment.fileBytes();
-        return inFile ? WholeFiles.read(disk, segment.name(), offset + skip, length) : null;
+        return inFile ? disk.readPart(segment.name(), offset + skip, length) : null;
     }
 }

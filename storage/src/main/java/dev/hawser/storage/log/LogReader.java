@@ -12,17 +12,15 @@ public final class LogReader {
 
     private final LogFiles files;
     private final @Nullable TailBuffer buffer;
-    private final ReadAround readAround;
+
+    LogReader(LogFiles files, @Nullable TailBuffer buffer) {
+        this.files = files;
+        this.buffer = buffer;
+    }
 
     /** For a log that is not being written. */
     public LogReader(LogFiles files) {
-        this(files, null, 1024);
-    }
-
-    LogReader(LogFiles files, @Nullable TailBuffer buffer, int rememberedWindows) {
-        this.files = files;
-        this.buffer = buffer;
-        readAround = new ReadAround(files, rememberedWindows);
+        this(files, null);
     }
 
     /** The whole record, or null if it is damaged or gone. */
@@ -34,7 +32,6 @@ public final class LogReader {
         // Packing changes a record's stored form, so all its parts must come from one file.
         for (Segment tried = null; record == null && !Objects.equals(tried, files.segmentAt(address));) {
             tried = files.segmentAt(address);
-            readAround.beforeReading(address);
             record = read(address, files::read);
         }
         return record;
@@ -58,7 +55,6 @@ public final class LogReader {
         }
         byte[] bytes = buffer == null ? null : buffer.get(address, skip, length);
         if (bytes == null) {
-            readAround.beforeReading(address);
             bytes = files.read(address, skip, length);
         }
         return bytes == null ? null : ByteBuffer.wrap(bytes);

@@ -41,7 +41,7 @@ record PackedTable(Disk disk, Segment segment, int records, long end) {
         for (int low = 0, high = records; low < high;) {
             int middle = (low + high) >>> 1;
             long at = start() + (long) middle * ROW_BYTES;
-            ByteBuffer row = ByteBuffer.wrap(WholeFiles.read(disk, segment.name(), at, ROW_BYTES));
+            ByteBuffer row = ByteBuffer.wrap(disk.readPart(segment.name(), at, ROW_BYTES));
             long found = row.getLong();
             if (found == address) {
                 return row.getInt();
