@@ -71,11 +71,6 @@ public interface Disk extends Closeable {
     /** Creates the file if it is missing. */
     Output open(String name, Access access) throws IOException;
 
-    /** A segment that exists, for direct writes that are each followed by a sync. */
-    default Output openLog(String name) throws IOException {
-        return open(name, Access.DIRECT);
-    }
-
     /** Replaces {@code to} in one step. */
     void rename(String from, String to) throws IOException;
 

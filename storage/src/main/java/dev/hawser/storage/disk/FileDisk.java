@@ -137,13 +137,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public Output openLog(String name) throws IOException {
-        return Boolean.getBoolean("hawser.ioUring")
-                ? new Ring(folder.resolve(name), syncNanos)
-                : open(name, Access.DIRECT);
-    }
-
-    @Override
     public void rename(String from, String to) throws IOException {
         try {
             Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);

@@ -103,7 +103,7 @@ final class SegmentWriter {
             trim(previous, files.offset(previous, first.start()));
         }
         files.put(segment);
-        return new Open(segment, disk.openLog(segment.name()));
+        return new Open(segment, disk.open(segment.name(), Disk.Access.DIRECT));
     }
 
     private void trim(Segment segment, long usedBytes) throws IOException {
