@@ -131,13 +131,15 @@ leads_again() { [[ $name == slow-follower* ]] || (($(metric "$1" hawser_replicas
 # Node 5 comes back with an empty disk, and copies everything that the cluster holds.
 scenario_catching_up() {
     use_cluster
+    local began held
+    held=$(metric 1 hawser_bytes_stored_total)
     kill_node 5
     rm -rf "$cluster/node-5/data"
+    evict_data
     schedule
     standard_load main "${rate:-$half}"
     at 0
-    local began held
-    began=$(now_ms) held=$(metric 1 hawser_bytes_stored_total)
+    began=$(now_ms)
     start_node 5
     await get 5 /readyz
     report main "ready after $(($(now_ms) - began)) ms, $((held / 1000000)) MB behind"

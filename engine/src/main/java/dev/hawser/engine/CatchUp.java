@@ -30,7 +30,9 @@ final class CatchUp {
     /** What a run counts as at least, for its signature. */
     private static final int LEAST_RUN_BYTES = 2048;
     private static final int LOADS_PER_TASK = 16;
-    private static final int TASKS_PER_PEER = 4;
+    private static final int BUSY_TASKS_PER_PEER = 4;
+    /** With no appends to delay, a longer queue keeps the receiver's threads fed. */
+    private static final int IDLE_TASKS_PER_PEER = 8;
 
     /** The runs that all of a lane's shards read in one round. */
     private static final int ROUND_RUNS = 8192;
@@ -70,7 +72,8 @@ final class CatchUp {
     }
 
     /** Starts what the links have room for, and returns whether anything still waits for room. */
-    boolean pump(Liveness liveness) {
+    boolean pump(Liveness liveness, boolean idle) {
+        int mostTasks = idle ? IDLE_TASKS_PER_PEER : BUSY_TASKS_PER_PEER;
         boolean waiting = false;
         for (Map.Entry<Integer, Lane> entry : lanes.entrySet()) {
             Lane lane = entry.getValue();
@@ -80,7 +83,7 @@ final class CatchUp {
             if (!lane.probes.isEmpty()) {
                 lane.probes.values().removeIf(sentAt -> loop.now() - sentAt > loop.settings.failureNanos() / 2);
             }
-            while (!lane.loads.isEmpty() && lane.tasks + lane.probes.size() < TASKS_PER_PEER
+            while (!lane.loads.isEmpty() && lane.tasks + lane.probes.size() < mostTasks
                     && loop.platform.hasRoom(entry.getKey())) {
                 start(entry.getKey(), lane);
             }

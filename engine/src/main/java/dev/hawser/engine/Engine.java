@@ -126,7 +126,7 @@ public final class Engine {
         if (liveness.takeNews() || loop.now() - tickAt >= 0) {
             tick();
         }
-        boolean waitingForRoom = catchUp.pump(liveness);
+        boolean waitingForRoom = catchUp.pump(liveness, pacer.load() < 0.5);
         loop.runDeferred();
         long gather = pacer.gatherNanos();
         // A node that has not spoken since its last turn is late already.

@@ -1,5 +1,6 @@
 package dev.hawser.storage;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,10 +15,12 @@ import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.storage.disk.WholeFiles;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -139,6 +142,24 @@ class FileStoreTest {
             assertNotNull(store.entry(0, 1));
             disk.stallSyncs(false);
             sync(store);
+        }
+    }
+
+    @Test
+    void partsOfAColdFileAreReadWholeAndFollowItsName() throws IOException {
+        byte[] content = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(content);
+        try (Disk disk = FileDisk.open(folder)) {
+            try (Disk.Output out = disk.open("file", Disk.Access.DIRECT)) {
+                out.write(0, disk.allocate(content.length).put(0, content));
+            }
+            for (int at = 0; at < content.length; at += 3000) {
+                assertArrayEquals(Arrays.copyOfRange(content, at, at + 3000), disk.readPart("file", at, 3000));
+            }
+            WholeFiles.replace(disk, "file", new byte[]{7});
+            assertArrayEquals(new byte[]{7, 0}, disk.readPart("file", 0, 2));
+            disk.delete("file");
+            assertThrows(NoSuchFileException.class, () -> disk.readPart("file", 0, 1));
         }
     }
 

@@ -20,7 +20,7 @@ final class Deadline {
         if (spent.compareTo(limit) >= 0) {
             return false;
         }
-        Thread.sleep(Math.clamp(spent.toMillis() / 5, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
+        Thread.sleep(Math.clamp(spent.toMillis() / 20, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
         return true;
     }
 }

@@ -17,11 +17,13 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * takes megabytes at a time, and the log's writes then queue behind them.
  *
  * <p>A shard's runs are far apart in the log, but a scan or a catch-up reads many over the same stretch. So the second
- * read of a window that misses the cache fetches the whole window.
+ * read of a window that misses the cache fetches the whole window. A read that runs off the end of a cached window
+ * is taken to be going through the file in order, and fetches the next few.
  */
 final class PartReader {
     private static final int MOST_OPEN_FILES = 256;
     private static final int WINDOW_BYTES = 128 << 10;
+    private static final int WINDOWS_AHEAD = 4;
     private static final int REMEMBERED_WINDOWS = 2048;
 
     private static final class OpenFile {
@@ -64,7 +66,7 @@ final class PartReader {
             MemorySegment vector = arena.allocate(ValueLayout.JAVA_LONG, 2);
             long done = Math.max(0, Libc.read(file.descriptor, bytes, offset, Libc.NO_WAIT, vector));
             if (done < length) {
-                onMiss(name, file, offset + done);
+                readAhead(name, file, offset + done, done > 0);
             }
             for (long last = 1; done < length && last > 0; done += last) {
                 last = Libc.read(file.descriptor, bytes.asSlice(done), offset + done, 0, vector);
@@ -78,12 +80,15 @@ final class PartReader {
         }
     }
 
-    private void onMiss(String name, OpenFile file, long offset) {
+    private void readAhead(String name, OpenFile file, long offset, boolean followsCachedBytes) {
         long window = offset / WINDOW_BYTES;
         long hash = Checksums.mix(((long) name.hashCode() << 32) + window);
         int slot = (int) (hash >>> 32) & (REMEMBERED_WINDOWS - 1);
-        if (missed.getAndSet(slot, (int) hash) == (int) hash) {
-            Libc.advise(file.descriptor, window * WINDOW_BYTES, WINDOW_BYTES, Libc.ADVICE_WILL_NEED);
+        boolean missedBefore = missed.getAndSet(slot, (int) hash) == (int) hash;
+        int windows = followsCachedBytes && offset % WINDOW_BYTES == 0 ? WINDOWS_AHEAD : missedBefore ? 1 : 0;
+        // A request for each, so that this read waits only for the first.
+        for (int i = 0; i < windows; i++) {
+            Libc.advise(file.descriptor, (window + i) * WINDOW_BYTES, WINDOW_BYTES, Libc.ADVICE_WILL_NEED);
         }
     }
 
