@@ -15,7 +15,7 @@ scenario_growing_streams() {
     local pace=${rate:-40000}
     local SETUP=18 MEASURE=$((10600000 / pace)) # One append in twenty draws a stream that exists.
     schedule
-    standard_load main "$pace" --streams 2500 --bytes 512
+    BYTES=512 standard_load main "$pace" --streams 2500
     report main
     by_span $(((MEASURE + 9) / 10))
 }
