@@ -73,13 +73,20 @@ public sealed interface Request {
 
     /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
     record Call(String key, String operation, byte[] body) implements Request {
+        public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "genesis",
-                "outcome", "tenants", "credentials", "audit", "next-keys", "receipt");
+                "outcome", "tenants", "credentials", "audit", "next-keys", RECEIPT);
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {
             return QUERIES.contains(operation);
+        }
+
+        /** Asks for the receipt of the event with an id or, if that is null, with a version. */
+        public static Call receipt(String key, String tenant, String stream, long version, @Nullable String id) {
+            return new Call(key, RECEIPT, new WireWriter().string(tenant).string(stream).number(version)
+                    .optional(id, (text, out) -> out.string(text)).toBytes());
         }
 
         @Override

@@ -5,7 +5,6 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
-import dev.hawser.wire.WireWriter;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -174,15 +173,15 @@ public final class HawserClient implements AutoCloseable {
 
     /** Proof, as JSON, that the event with this version was committed. {@code hawser verify} checks it offline. */
     public String receipt(String tenant, String stream, long version) {
-        return receipt(new WireWriter().string(tenant).string(stream).number(version).bool(false));
+        return receipt(Request.Call.receipt(key, tenant, stream, version, null));
     }
 
     public String receipt(String tenant, String stream, String eventId) {
-        return receipt(new WireWriter().string(tenant).string(stream).number(0).bool(true).string(eventId));
+        return receipt(Request.Call.receipt(key, tenant, stream, 0, eventId));
     }
 
-    private String receipt(WireWriter request) {
-        return new String(call(0, "receipt", request.toBytes()), StandardCharsets.UTF_8);
+    private String receipt(Request.Call request) {
+        return new String(call(0, request.operation(), request.body()), StandardCharsets.UTF_8);
     }
 
     /**

@@ -66,7 +66,10 @@ final class EventPrinter implements AutoCloseable {
 
     /** Returns when all that was printed has left this process. */
     void awaitWritten() {
-        writing.join();
+        CompletableFuture<Void> last = writing;
+        // A failure is thrown once, and not again by close().
+        writing = CompletableFuture.completedFuture(null);
+        last.join();
     }
 
     @Override

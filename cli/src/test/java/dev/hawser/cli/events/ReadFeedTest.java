@@ -19,6 +19,7 @@ import dev.hawser.client.HawserException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +125,23 @@ class ReadFeedTest {
         String https = scratch.cluster().node(1).http().substring("https://".length());
         Files.writeString(reader, Files.readString(reader).replaceFirst("(?m)^seeds = .*", "seeds = " + https));
         assertTrue(as(reader, 1, "read", "slips", "--timeout", "5").contains("not a Hawser client port"));
+    }
+
+    @Test
+    void aPositionIsNotSavedPastWhatCouldBePrinted() {
+        hawser(0, "tenant", "create", "piped");
+        client.append("piped", "s", List.of(event(1)));
+        OutputStream closed = new OutputStream() {
+            @Override
+            public void write(int next) throws IOException {
+                throw new IOException("Broken pipe");
+            }
+        };
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        assertEquals(1, Main.run(InputStream.nullInputStream(), closed, err, "read", "piped", "--position", "p",
+                "--profile", scratch.cluster().adminProfile().toString()));
+        assertEquals(0, err.size());
+        assertEquals(1, hawser(0, "read", "piped", "--position", "p").lines().count());
     }
 
     @Test

@@ -108,7 +108,7 @@ public final class ReadAhead {
         advance(source, fresh, page, after);
     }
 
-    /** Requests go out after the lock is released: their answers may come on a thread that must never wait. */
+    /** Guesses go out after the lock is released: their answers may come on a thread that must never wait. */
     private void advance(Source source, Track.Page read, Reply.FeedPage page, long after) {
         Track track;
         List<Track.Page> wanted;

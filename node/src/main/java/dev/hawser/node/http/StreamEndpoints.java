@@ -5,7 +5,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.ReadAhead;
-import dev.hawser.node.proofs.ProofCalls;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends to a stream, and reads it. */
@@ -56,7 +55,7 @@ final class StreamEndpoints {
         if ((version == 0) == (id == null)) {
             throw Problem.badRequest("name the event with either version, from 1, or id");
         }
-        return backend.send(ProofCalls.receipt(key, call.tenant(), call.name("stream name", 4), version, id))
+        return backend.send(Request.Call.receipt(key, call.tenant(), call.name("stream name", 4), version, id))
                 .thenApply(reply -> Response.json(200, Problem.expect(Reply.Result.class, reply).body()));
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.node.proofs;
 
-import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.Grounds;
 import dev.hawser.protocol.crypto.Seal;
@@ -11,21 +10,13 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@link ProofOperations}. Each call needs a credential that may read the tenant. */
 public record ProofCalls(HawserClient client, String tenant) {
-    static final String RECEIPT = "receipt";
     static final String CHECKPOINT = "proof-checkpoint";
     static final String GROUNDS = "proof-grounds";
     static final String ATTEST = "proof-attest";
     static final String PAGE = "proof-page";
-
-    /** Asks for the receipt of the event with an id or, if that is null, with a version. */
-    public static Request.Call receipt(String key, String tenant, String stream, long version, @Nullable String id) {
-        return new Request.Call(key, RECEIPT, new WireWriter().string(tenant).string(stream).number(version)
-                .optional(id, (text, out) -> out.string(text)).toBytes());
-    }
 
     /** At a replica of the shard: a checkpoint that covers every append acknowledged before this call. */
     public CompletableFuture<Checkpoint> checkpoint(int node, int shard) {

@@ -61,7 +61,7 @@ public final class ProofOperations {
     /** {@code client} reaches the other nodes, under each caller's own credential. */
     public static void register(Operations operations, Engine engine, HawserClient client) {
         ProofOperations proofs = new ProofOperations(engine, client);
-        Map.<String, Operation>of(ProofCalls.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
+        Map.<String, Operation>of(Request.Call.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
                 ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page)
                 .forEach((name, operation) -> operations.registerBlocking(name,
                         operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
