@@ -34,19 +34,19 @@ final class FrontDoor {
     private final Loop loop;
     private final ShardSet shards;
     private final Directory directory;
+    private final Currency currency;
     private final Reads reads;
     private final Admission appending;
     private final Admission reading = new Admission(MAX_READS, MAX_READS);
     private final AtomicInteger doubts = new AtomicInteger();
     /** Whether the disk has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStill;
-    /** Why this node cannot trust its directory copy yet, or null once it can. */
-    private volatile @Nullable String notCurrent = "this node has just started";
 
     FrontDoor(Loop loop, ShardSet shards) {
         this.loop = loop;
         this.shards = shards;
         directory = loop.directory;
+        currency = new Currency(shards);
         reads = new Reads(shards);
         appending = new Admission(shards.throttle.limit(loop.now(), 0), Throttle.ASSURED_BYTES);
     }
@@ -54,28 +54,11 @@ final class FrontDoor {
     void tick(boolean diskStill) {
         this.diskStill = diskStill;
         appending.limitTo(shards.throttle.limit(loop.now(), appending.used()));
-        reviewCurrency();
-    }
-
-    /** An old disk may hold a credential that has since been revoked. */
-    private void reviewCurrency() {
-        if (notCurrent == null || shards.anySure()) {
-            notCurrent = null;
-        } else if (shards.all().isEmpty()) {
-            boolean level = !shards.liveness.peers(_ -> true).isEmpty() && !isBehindPeers();
-            notCurrent = level ? null : "this node is still catching up on the directory";
-        } else {
-            notCurrent = "node " + loop.self() + " serves none of its shards yet. For one, "
-                    + shards.all().getLast().refusal().message();
-        }
+        currency.review();
     }
 
     boolean isCurrent() {
-        return notCurrent == null || shards.anySure();
-    }
-
-    private boolean isBehindPeers() {
-        return !shards.liveness.peers(pulse -> pulse.directoryVersion() > directory.version()).isEmpty();
+        return currency.trouble() == null;
     }
 
     void handle(Request request, Consumer<Reply> client) {
@@ -88,7 +71,7 @@ final class FrontDoor {
     }
 
     private void handle(Request request, boolean waited, Consumer<Reply> reply) {
-        String trouble = shards.anySure() ? null : notCurrent;
+        String trouble = currency.trouble();
         long version = directory.version();
         Credential credential = directory.authenticate(request.key());
         if (trouble != null && !(request instanceof Request.Routes && credential != null && credential.admin())) {
@@ -139,7 +122,7 @@ final class FrontDoor {
     /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
     private void doubt(Request request, boolean waited, Reply.Failure refusal, Consumer<Reply> reply) {
         if (waited) {
-            reply.accept(isBehindPeers()
+            reply.accept(currency.isBehindPeers()
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
                     : refusal);
         } else if (doubts.incrementAndGet() > MAX_DOUBTS) {
