@@ -17,6 +17,7 @@ import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,7 +68,8 @@ class BadInputIT {
         hawser.pipe("{\"amount\": 120,\n}", "append", "acme", "s").fails(1, "not valid JSON: line 2");
         hawser.pipe(new byte[Limits.APPEND_BYTES + 1], "append", "acme", "s").fails(1, "too large");
         for (String charset : List.of("x-UTF-16LE-BOM", "windows-1252")) {
-            hawser.pipe("{\"to\": \"café\"}\r\n".getBytes(charset), "append", "acme", "s").fails(1, "not UTF-8");
+            hawser.pipe("{\"to\": \"café\"}\r\n".getBytes(Charset.forName(charset)), "append", "acme", "s").fails(1,
+                    "not UTF-8");
         }
         hawser.run("tenant", "create", "acme\r").fails(2, "ends with a blank or a line break");
         hawser.run("read", "acme", "--limit", "99999999999999999999").fails(2, "is too large");
