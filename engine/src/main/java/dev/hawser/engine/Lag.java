@@ -14,7 +14,6 @@ final class Lag {
     private static final int MAX_DOUBLINGS = 7;
 
     private final long harmless;
-    private final boolean sharesItsCore;
     /** When all slow down together, it takes up to this long to hear so. */
     private final long newsNanos;
     private final long shortestRest;
@@ -28,7 +27,6 @@ final class Lag {
         long failureNanos = settings.failureNanos();
         // A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay.
         harmless = Math.max(failureNanos / 60, 8 * 1000 * settings.maxGatherMicros());
-        sharesItsCore = settings.frugal();
         newsNanos = failureNanos;
         shortestRest = failureNanos * 2;
         keptUpAt = now;
@@ -41,10 +39,9 @@ final class Lag {
      * @param roundTrips the usual one of each link
      * @param peerDelays what each peer gives as its own {@link #delay()}
      */
-    void observe(long[] roundTrips, long syncWait, long lateness, long[] peerDelays, long now) {
+    void observe(long[] roundTrips, long syncWait, long[] peerDelays, long now) {
         // A slow link is slow from both ends. The node at fault is the one that finds most of its links slow.
         delay = Math.max(nth(roundTrips, (roundTrips.length - 1) / 2), syncs.add(syncWait) / DISK_DISCOUNT);
-        delay = Math.max(delay, sharesItsCore ? lateness : 0);
         if (delay <= harmless || peerDelays.length == 0
                 || delay / TIMES_SLOWER <= nth(peerDelays, peerDelays.length / 2)) {
             keptUpAt = now;

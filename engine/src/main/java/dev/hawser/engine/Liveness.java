@@ -165,7 +165,7 @@ public final class Liveness {
         if (now - sampledAt >= loop.settings.failureNanos() / 7) {
             sampledAt = now;
             List<Heard> recent = heard.values().stream().filter(last -> isRecent(last, now)).toList();
-            lag.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait, own.lateness(),
+            lag.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
                     recent.stream().mapToLong(last -> last.pulse.delay()).toArray(), now);
         }
         return lag.isLagging(now);
