@@ -7,16 +7,24 @@ import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.cluster.Readiness;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.Profile;
 import dev.hawser.node.Node;
 import dev.hawser.node.NodeConfig;
 import dev.hawser.node.NodeThreads;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Runs six nodes and the common commands in one process, so that the launcher can record the classes they load. */
@@ -27,7 +35,7 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    public static void main(String[] args) throws IOException, InterruptedException {
+    public static void main(String[] args) throws IOException, InterruptedException, GeneralSecurityException {
         Path dir = Files.createTempDirectory("hawser-rehearsal-");
         List<Node> nodes = new ArrayList<>();
         try (NodeThreads threads = NodeThreads.shared(NODES)) {
@@ -41,12 +49,32 @@ public final class Rehearsal {
                     Readiness.awaitWritable(client, cluster.ids(), Duration.ofSeconds(30), _ -> {});
                 }
                 rehearse(new InProcess(cluster.adminProfile()), dir.resolve("receipt").toString());
+                rehearseHttps(cluster);
                 rehearseLongReads(cluster, dir.resolve("export").toString());
             } finally {
                 nodes.forEach(Node::close);
             }
         } finally {
             Folders.delete(dir);
+        }
+    }
+
+    /** A node with one core would otherwise stop its replicas for a second, to load all this at its first request. */
+    private static void rehearseHttps(LocalCluster cluster)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        Profile profile = Profile.load(cluster.adminProfile());
+        String events = "/v1/tenants/t/streams/s/events";
+        try (HttpClient http = JdkHttps.client(profile)) {
+            for (LocalNode node : cluster.nodes()) {
+                Function<String, HttpRequest.Builder> to = path -> HttpRequest
+                        .newBuilder(URI.create(node.http() + path))
+                        .header("Authorization", "Bearer " + profile.key());
+                String append = "{\"events\":[{\"id\":\"h" + node.id() + "\",\"type\":\"T\",\"data\":{}}]}";
+                http.send(to.apply(events).POST(BodyPublishers.ofString(append)).build(), BodyHandlers.discarding());
+                for (String path : List.of(events, "/v1/tenants/t/feed", "/v1/nothing", "/metrics", "/readyz")) {
+                    http.send(to.apply(path).build(), BodyHandlers.discarding());
+                }
+            }
         }
     }
 

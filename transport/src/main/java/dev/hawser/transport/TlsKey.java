@@ -20,15 +20,16 @@ public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
 
     /** For a port that demands a certificate. */
     public SslContext accepting(Trust trust) {
-        return build(server().trustManager(trust).clientAuth(ClientAuth.REQUIRE));
+        return build(SslContextBuilder.forServer(key, chain).trustManager(trust).clientAuth(ClientAuth.REQUIRE));
     }
 
-    /** For a port that asks for no certificate, such as HTTPS; finish it with {@link #build}. */
-    public SslContextBuilder server() {
-        return SslContextBuilder.forServer(key, chain);
+    /** For a port that asks for no certificate, such as HTTPS. */
+    public SslContext serving() {
+        // Nothing is checked against it. Left unset, it would be the JDK's roots, which take a busy core a second to read.
+        return build(SslContextBuilder.forServer(key, chain).trustManager(chain));
     }
 
-    public static SslContext build(SslContextBuilder builder) {
+    private static SslContext build(SslContextBuilder builder) {
         try {
             // The key passes through a store in memory, and the default type spends 10,000 hash rounds on that.
             return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").keyStoreType("JKS").build();

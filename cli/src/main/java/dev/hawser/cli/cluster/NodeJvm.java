@@ -80,8 +80,11 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(sharedFlags("common"));
         command.addAll(sharedFlags("node"));
-        command.addAll(List.of("-Xms" + heapMib() / 2 + "m", "-Xmx" + heapMib() + "m",
-                "-XX:ActiveProcessorCount=" + coresPerProcess()));
+        command.addAll(List.of("-Xmx" + heapMib() + "m", "-XX:ActiveProcessorCount=" + coresPerProcess()));
+        // The JVM refuses to start with more than a maximum that the user has chosen.
+        if (options.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            command.add("-Xms" + heapMib() / 2 + "m");
+        }
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
             command.addAll(collector());
         }

@@ -32,5 +32,6 @@ class NodeJvmTest {
         List<String> command = new NodeJvm(128 * GIB, 32, 5, 1).command(List.of("-XX:+UseZGC", "-Xmx1g"));
         assertEquals(List.of("-XX:+UseZGC"), command.stream().filter(option -> option.matches(".*Use.*GC")).toList());
         assertTrue(command.indexOf("-Xmx1g") > command.indexOf("-Xmx4096m"));
+        assertTrue(command.stream().noneMatch(option -> option.startsWith("-Xms")));
     }
 }

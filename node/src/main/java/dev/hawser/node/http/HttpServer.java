@@ -9,7 +9,6 @@ import dev.hawser.node.Node;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Sockets;
-import dev.hawser.transport.TlsKey;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -78,7 +77,7 @@ public final class HttpServer implements AutoCloseable {
         NodeKeys current = node.keys();
         if (tls == null || !current.equals(keys)) {
             keys = current;
-            tls = TlsKey.build(current.tls().server());
+            tls = current.tls().serving();
         }
         return tls;
     }
