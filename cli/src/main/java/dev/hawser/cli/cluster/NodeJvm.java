@@ -31,6 +31,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     /** How many processes one core can carry pulses for at the default pace. Each wakes to a cold cache. */
     private static final int PROCESSES_PER_CORE = 2;
 
+    private static final int ROOMY_CORES = 4;
+
     static NodeJvm onThisMachine(int nodes, int nodesPerProcess) {
         return new NodeJvm(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
                 Runtime.getRuntime().availableProcessors(), nodes, Math.min(nodes, nodesPerProcess));
@@ -80,6 +82,9 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(sharedFlags("common"));
         command.addAll(sharedFlags("node"));
+        if (cores >= ROOMY_CORES * processes()) {
+            command.addAll(sharedFlags("node-roomy"));
+        }
         command.addAll(List.of("-Xmx" + heapMib() + "m", "-XX:ActiveProcessorCount=" + coresPerProcess()));
         // The JVM refuses to start with more than a maximum that the user has chosen.
         if (options.stream().noneMatch(option -> option.startsWith("-Xmx"))) {

@@ -28,6 +28,13 @@ class NodeJvmTest {
     }
 
     @Test
+    void onlyNodesWithCoresToSpareLeaveRareBranchesUncompiled() {
+        List<String> roomy = new NodeJvm(128 * GIB, 32, 5, 1).command(List.of());
+        assertTrue(roomy.indexOf("-XX:PerMethodTrapLimit=1") > roomy.indexOf("-XX:PerMethodTrapLimit=0"));
+        assertEquals(-1, new NodeJvm(128 * GIB, 32, 15, 1).command(List.of()).indexOf("-XX:PerMethodTrapLimit=1"));
+    }
+
+    @Test
     void aChosenCollectorReplacesTheUsualOne() {
         List<String> command = new NodeJvm(128 * GIB, 32, 5, 1).command(List.of("-XX:+UseZGC", "-Xmx1g"));
         assertEquals(List.of("-XX:+UseZGC"), command.stream().filter(option -> option.matches(".*Use.*GC")).toList());

@@ -110,7 +110,7 @@ final class Dialler {
                         link.close();
                         state.dialEnded(false, System.nanoTime());
                     } else {
-                        links.greet(state, link, lane);
+                        links.greeter.greet(state, link, lane);
                     }
                 }, control);
     }

@@ -177,7 +177,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
         if (lane == null) {
             Hello hello = Hello.read(new WireReader(frame));
             lane = hello.lane();
-            links.greeted(this, hello);
+            links.greeter.greeted(this, hello);
         } else if (admitted && lane == Lane.PULSE) {
             links.pulsed(this, frame);
         } else if (admitted) {

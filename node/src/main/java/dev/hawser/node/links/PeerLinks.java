@@ -5,14 +5,12 @@ import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
-import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -33,19 +31,15 @@ public final class PeerLinks implements AutoCloseable {
     public static final String KEY_RETIRED = "peers refuse this node: retired_key; it has been removed, or needs a new"
             + " key from `hawser keys enrol`";
     private static final int MAX_CONNECTIONS = 8192;
-    /** How long a replaced connection is still read, for the frames on their way. */
-    private static final int LINGER_MILLIS = 2000;
 
     private final LinkSettings settings;
     private final LinkHost host;
     private final KeyRing keys;
     private final KeyWatch watch;
     private final EventLoop loop;
-    private final EventLoopGroup dataLoops;
-    /** Each peer keeps its thread, so that reconnections do not crowd the peers onto a few. */
-    private final Map<Integer, EventLoop> dataLoopOf = new HashMap<>();
     private final Dialler dialler;
     private final Pulses pulses;
+    final Greeter greeter;
     private final Acceptor acceptor;
     private final Map<Integer, PeerState> states = new ConcurrentHashMap<>();
     private final Queue<Link> paused = new ConcurrentLinkedQueue<>();
@@ -60,9 +54,9 @@ public final class PeerLinks implements AutoCloseable {
         this.keys = keys;
         watch = new KeyWatch(trust);
         this.loop = pulseLoop;
-        this.dataLoops = dataLoops;
         dialler = new Dialler(this, settings, host, keys, network, this::control);
         pulses = new Pulses(settings, host, this::sever);
+        greeter = new Greeter(this, settings, host, keys, watch, pulseLoop, dataLoops);
         acceptor = new Acceptor(network, "peers", settings.listen(), () -> keys.current().acceptPeer(), MAX_CONNECTIONS,
                 secured -> open(secured, false), host::refused);
     }
@@ -165,13 +159,13 @@ public final class PeerLinks implements AutoCloseable {
         return states.values();
     }
 
-    private void control(Runnable task) {
+    void control(Runnable task) {
         if (!loop.isShuttingDown()) {
             loop.execute(task);
         }
     }
 
-    private boolean running() {
+    boolean running() {
         return ticker != null && !closed;
     }
 
@@ -188,7 +182,7 @@ public final class PeerLinks implements AutoCloseable {
         }
     }
 
-    private void maintain(PeerState state) {
+    void maintain(PeerState state) {
         if (running() && !watch.removed(state.node)) {
             dialler.maintain(state);
         }
@@ -210,100 +204,13 @@ public final class PeerLinks implements AutoCloseable {
         return link.start();
     }
 
-    /** Sends the dialler's hello. */
-    void greet(PeerState state, Link link, Lane lane) {
-        if (watch.retired(link)) {
-            host.refused(Refusal.RETIRED_KEY);
-            link.close();
+    /** Makes a greeted link the one in use for its lane. */
+    void use(PeerState state, Lane lane, Link link) {
+        state.set(lane, link);
+        if (lane == Lane.DATA) {
+            host.linked(state.node);
         }
-        if (watch.retired(link) || !link.isOpen()) {
-            state.dialEnded(false, System.nanoTime());
-            return;
-        }
-        state.attempt = link;
-        link.admit();
-        link.send(
-                new Hello(lane, settings.boot(), Math.min(state.highestSerial + 1, WireReader.MAX_NUMBER), "")::write);
-    }
-
-    void greeted(Link link, Hello hello) {
-        control(() -> {
-            if (!hello.refusal().isEmpty()) {
-                // The refusal of a key that has since been replaced is no news.
-                if (link.ownRank == keys.current().rank()) {
-                    host.alarm(hello.explainRefusal(link.peer.node()));
-                }
-                link.close();
-            } else if (link.isOpen() && running() && !refuse(link, hello)) {
-                EventLoop target = hello.lane() == Lane.PULSE
-                        ? loop
-                        : dataLoopOf.computeIfAbsent(link.peer.node(), _ -> dataLoops.next());
-                link.moveTo(target, () -> control(() -> install(link, hello)));
-            }
-        });
-    }
-
-    private boolean refuse(Link link, Hello hello) {
-        int node = link.peer.node();
-        Refusal refusal = null;
-        if (watch.retired(link)) {
-            refusal = Refusal.RETIRED_KEY;
-        } else if (node == settings.node()) {
-            refusal = Refusal.WRONG_NODE;
-        } else if (state(node).isTwin(hello.boot())) {
-            refusal = Refusal.TWIN;
-            host.alarm("two live processes claim to be node " + node + "; stop one of them");
-        }
-        if (refusal != null) {
-            host.refused(refusal);
-            link.shutOut();
-            if (!link.dialled) {
-                link.send(new Hello(hello.lane(), settings.boot(), 0, refusal.code())::write);
-            }
-            link.loop().execute(link::close);
-        }
-        return refusal != null;
-    }
-
-    private void install(Link link, Hello hello) {
-        if (!link.isOpen() || closed || watch.retired(link)) {
-            link.close();
-            return;
-        }
-        PeerState state = state(link.peer.node());
-        if (!state.isBoot(hello.boot())) {
-            sever(state);
-            state.rebooted(hello.boot());
-        }
-        link.serial = hello.serial();
-        link.admit();
-        state.highestSerial = Math.max(state.highestSerial, link.serial);
-        if (!link.dialled) {
-            link.send(new Hello(hello.lane(), settings.boot(), link.serial, "")::write);
-        } else if (link.equals(state.attempt)) {
-            state.dialEnded(true, System.nanoTime());
-        }
-        Link rival = state.link(hello.lane());
-        Link loser = link;
-        if (rival == null || outranks(link, rival)) {
-            loser = rival;
-            state.set(hello.lane(), link);
-            if (hello.lane() == Lane.DATA) {
-                host.linked(state.node);
-            }
-            pulses.send(state);
-        }
-        if (loser != null) {
-            loop.schedule(loser::close, LINGER_MILLIS, TimeUnit.MILLISECONDS);
-        }
-        maintain(state);
-    }
-
-    /** Both ends reach the same answer, in whichever order they see the two connections. */
-    private boolean outranks(Link link, Link rival) {
-        return link.serial != rival.serial
-                ? link.serial > rival.serial
-                : link.dialled == (settings.node() < link.peer.node());
+        pulses.send(state);
     }
 
     private void forget(Link link) {
@@ -325,7 +232,7 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     /** Closes both lanes. */
-    private void sever(PeerState state) {
+    void sever(PeerState state) {
         for (Lane lane : Lane.ALL) {
             Link link = state.link(lane);
             if (link != null) {
