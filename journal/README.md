@@ -31,6 +31,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What we took from prior art and the first measurements](prior-art-and-measurements.md)
 - [Proving who the members were](proofs-by-attestation.md)
 - [A JVM command that starts quickly](quick-starts.md)
+- [Queueing a heavy tenant before the flush](fair-queue.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
 - [Slow nodes, slow disks and forgers](slow-nodes.md)
 - [Small boxes, and many of them](scale.md)

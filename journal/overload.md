@@ -39,5 +39,4 @@ refused, where there had been none before the throttle. A failover slows every a
 burst of retries, so we made it wait 1.5 s. The next such run refused none, but it did not follow an overload as the first
 had, so the cause is not proved.
 
-The throttle has not helped the neighbours of a tenant that floods the disk with large events: their p99 was 162 ms before
-it and 144 after. The quickest append stays quick while the disk's tail grows, so it probably never starts.
+The throttle did not help the neighbours of a tenant that floods the disk with large events. [A queue](fair-queue.md) did.

@@ -25,7 +25,16 @@ takes about seven seconds, of which the rationing of 820 hand-overs accounts for
 A fifth of reads would still go to the slow node. The client now draws a second replica when the first has reads waiting.
 At 25,000 a second the p99 of reads was 4.5 ms; at 1,000, on a busy machine, it stayed at 48 ms, since few reads are ever
 waiting. With a slow disk the p99.9 was 720 ms: that replica falls ever further behind, and looked idle again each time
-that the client gave up on a read. Since `ab6e2b6` the client avoids it for 5 s; that has not been measured under load.
+that the client gave up on a read, after 700 ms.
+
+| Design | p99.9 of reads beside a slow disk | |
+|---|---|---|
+| The less busy of two replicas | 725 ms | |
+| Also avoid, for 5 s, a replica that let a read go overdue (`ab6e2b6`) | not measured | Each trial still costs some reads 700 ms. |
+| Ask a second replica after 5 ms, and avoid the first until it answers (`7b28b84`) | 8.6 ms | Chosen. |
+
+A second request is extra load just when a cluster is slow. So the wait is at least four times the recent average, which at
+most a quarter of reads can exceed, and long pages are never asked for twice.
 
 ## A hung disk refused appends for good
 
