@@ -29,6 +29,10 @@ public final class Engine {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long WAIT_FOR_ROOM_NANOS = 1_000_000;
 
+    static {
+        RareCases.initialise();
+    }
+
     private final long boot;
     private final Loop loop;
     private final Liveness liveness;

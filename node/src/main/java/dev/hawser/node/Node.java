@@ -63,7 +63,6 @@ public final class Node implements AutoCloseable {
         if (ownsThreads) {
             onClose(threads);
         }
-        RareCases.initialise();
         Alarms alarms = new Alarms(config.node());
         try {
             Bundle bundle = config.bundle();

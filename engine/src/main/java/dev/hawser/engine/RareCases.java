@@ -1,4 +1,4 @@
-package dev.hawser.node;
+package dev.hawser.engine;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
