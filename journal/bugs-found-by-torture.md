@@ -12,7 +12,7 @@ and committed it before it read them. No run below broke a safety promise. What 
 | Copying a shard stalls live appends | Stalls of 4 s in `move` and `remove` in both runs of seed 3, and 7.7 s in seed 5. Even "misrouted" replies took 1 to 2 s. | By reading, not profiled: catch-up is limited in bytes, but history written at a low rate costs one signature check an entry, on the lane that live frames use. | Catch-up is now paced; see [the second check](#a-second-check). |
 | A new link to a late node was made only by luck | Scenario `moves`, seed 91003: the moves took 90 s and 32 s in two runs, and 80 of them stood still for over 15 s. | A link was closed after 1.8 s of silence, counted from before its first pulse could arrive, and the delay is 2 s. A test with two nodes never linked them. | Fixed: the first pulse has as long as a handshake. One more run took 30 s, so the fix is shown only by that test. |
 | Honest nodes counted forgeries | `bad_signature` 2 in seed 3 and 168 in seed 5, each run ending soon after a rotation of the authority. | By reading: a seal under an authority that the node has yet to learn is counted like a forged one. | Such a seal now counts as `unknown_authority`; see [the review](trust-gaps.md). |
-| A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | Torture asks again; the client is unchanged. |
+| A long-lived client's operator call can fail once after a rotation | Seed 3: "node 7 shows a retired key", seven seconds after its rotation. | The client closes the old connection when it learns the new floor, and never repeats a call, even one that only reads. | The client now [asks again](trust-gaps.md#second-pass). |
 
 The simulator and `bench` found safety bugs that these runs did not, such as the one in
 [two wrong answers](two-wrong-answers.md), which needs overload and a short deadline.
@@ -121,7 +121,7 @@ First it read each change to an existing test since e33630a, and tightened three
 | Two flipped bits in an index file where there was one | As strict: one is now mended, which a new test requires. |
 | The simulator removes nodes by force | As strict: the directory checked no removal before. Its new check has unit tests and torture, but no seeds. |
 
-Left as they are:
+Left at the time; the first two were [fixed later](trust-gaps.md#second-pass):
 
 - In four runs that had rotated keys, torture's last status call failed at some or all nodes with "shows a retired key",
   as under [Findings](#findings). Its counts of rejected frames are then incomplete. No rule uses them.

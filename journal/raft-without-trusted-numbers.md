@@ -50,8 +50,8 @@ majority ever knows, and no checkpoint can tell them. So a sure member also sign
 signatures is a commit by the ordinary rule, and any one signature of the other kind is too.
 
 Second wrong idea: cap a follower's uncommitted tail and make it wait for a checkpoint. If that follower is needed for
-the majority and is far behind, nobody can sign, and the shard deadlocks. The tail is now unbounded and cheap: the core
-keeps positions only, and payloads stay in the store.
+the majority and is far behind, nobody can sign, and the shard deadlocks. So the tail is cheap (the core
+keeps positions only, and payloads stay in the store), and [bounded for each sender](uncommitted-tails.md), not each shard.
 
 ## Acks go to everyone at once
 

@@ -26,13 +26,32 @@ also asks the seeds that they retire, which shows those seeds its key.
 **Vouching.** Taking the boot's nonce up again is simpler, but the committed roster may still seat it while a later entry
 gives the seat to a twin, and the replica would then count itself sure.
 
+## Second pass
+
+Another model went through the table of fields and the manual again, after the speed and scale work.
+
+| Gap | What it allowed | Fix | Test |
+|---|---|---|---|
+| The client never repeated a call to a named node, and could send one on a connection that it had just closed | After a rotation, `status` failed with "shows a retired key" | Queries are asked again, and a call waits for the next connection | `aQueryOnAConnection...`, `anOperationIsNotSent...` |
+| Commands took the directory, an outcome, a list and a shard's roster from one node | **Wrong answers:** a revocation, removal, rotation or move reported as done | [Two witnesses](two-witnesses.md) | `LyingMemberTest`, `oneReplicaCannotReport...` |
+| `keys revoke` and `keys rotate` believed a node about its own key | A node could **veto its own revocation**, or everyone's rotation, by naming a rank that got the order refused | An impossible rank is ignored, and `keys enrol` records its key in the directory | `itCannotEscapeARevocation...` |
+| A revoked node stayed a seed of the admin profile | **A leak:** the next command could show it the admin credential, even a new one | `keys revoke` drops the seed | `keysRotateAndAreRevoked...` |
+| A leader's entries that never commit used its followers' heap | One key could stop whole nodes | [A ration for each sender](uncommitted-tails.md) | `LongTailsTest` |
+| Reports followed the distances in pulses | A node that claimed distance 0 drew all reports around it, and could hold up moves for good | One in three also goes by the overlay's map, with random detours | `reportsGetPastANode...` |
+| A link that was cut with half a frame read looked like one that had sent a long hello | An honest peer counted as `oversized` | Only a link that was never admitted is held to that size | `aLinkThatIsCutHalfway...` |
+
+Routing every report by the map would have removed the field from pulses. But the map does not know which nodes are down,
+and we could not try it on hundreds of nodes, so the way that was measured there stays.
+
 ## Kept
 
 | Caveat | Why |
 |---|---|
 | A node that is cut off from the directory serves token reads for a revoked key | The only cure is for reads to wait for the directory, and then its outage is everyone's. |
 | A bundle restored with its `first-boot` file makes an empty disk look new | Such a replica is unsure, so it is one more old disk, within the minority that P8 allows. |
-| A leader's entries that never commit use its followers' heap | It needs a member's key. A cap [deadlocks an honest catch-up](raft-without-trusted-numbers.md). |
+| A retired node that is still a profile's seed gets a new client's key | Routes need a credential, so the key goes out before any floor is known. A cure is to fetch floors from two seeds with no credential, which costs every short command a handshake and shows the nodes to revoked tenants. The manual's threat model overstated this, and now says it. |
+| Every node that `status` asks sees the admin credential | The cure is a request signed for one node, in place of a bearer key. Not built. |
+| One node's pulse slows its peers' resends to one in 3 s | An honest congested node needs the same, and it matters only after a message is lost. |
 | Profiles go on trusting a stolen authority | A client has nothing else to tell the thief's successor from the real one. |
 | Two `keys revoke` commands at once can stop a shard | `keys enrol` undoes it, and nothing is lost. |
 | `--force` and `--accept-loss` lose data | They are not defaults, and say so. A forced removal is marked in `audit`. |

@@ -113,14 +113,14 @@ public final class Replica {
     void charge(int sender, Run run) {
         if (run.last().index() > chain.committedIndex()) {
             charged = true;
-            host.tails().charge(this, sender, run);
+            host.tails().charge(shard, sender, run);
         }
     }
 
     /** Refunds what has committed, and what lies after this index. */
     private void refundAfter(long index) {
         if (charged) {
-            charged = host.tails().keepOnly(this, chain.committedIndex(), index);
+            charged = host.tails().keepOnly(shard, chain.committedIndex(), index);
         }
     }
 
@@ -289,6 +289,10 @@ public final class Replica {
         refundAfter(0);
         role = new Follower(this, null);
         checkpoints().abandon();
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */

@@ -5,10 +5,11 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that a node spends on entries that it has taken and cannot yet commit. No cap on one shard's tail
@@ -27,10 +28,15 @@ public final class TailBudget {
 
     private static final class Account {
         long used;
-        /** The shard that may use the last of the ration, if it has grown since {@code favouredAt} without a commit. */
-        @Nullable
-        Replica favoured;
-        long favouredAt;
+        /** The shards that have found no room, by number. */
+        final TreeMap<Integer, Waiter> waiters = new TreeMap<>();
+    }
+
+    private record Waiter(Replica replica, long committed, long since) {
+        boolean isStuckBehind(int sender) {
+            return replica.chain.committedIndex() == committed && replica.leader() == sender && replica.isLed()
+                    && !replica.isClosed();
+        }
     }
 
     private record Charge(Account account, long lastIndex, long bytes) {}
@@ -77,37 +83,46 @@ public final class TailBudget {
         if (account.used >= ration) {
             onExhausted.accept(sender);
         }
-        if (account.favoured == null || replica.host.now() - account.favouredAt > replica.host.timing().patience()) {
-            account.favoured = replica;
-            account.favouredAt = replica.host.now();
-        }
-        return pressure < ration && replica.equals(account.favoured);
+        return isNext(replica, sender, account.waiters) && pressure < ration;
     }
 
-    void charge(Replica replica, int sender, Run run) {
+    /**
+     * A commit may need several members to finish the same backlog, so all must choose alike: the lowest shard, once
+     * it has waited long enough for the others to be known.
+     */
+    private static boolean isNext(Replica replica, int sender, TreeMap<Integer, Waiter> waiters) {
+        Host host = replica.host;
+        waiters.merge(replica.shard, new Waiter(replica, replica.chain.committedIndex(), host.now()),
+                (known, fresh) -> known.isStuckBehind(sender) ? known : fresh);
+        for (Iterator<Waiter> each = waiters.values().iterator(); each.hasNext();) {
+            Waiter waiter = each.next();
+            if (!waiter.isStuckBehind(sender)) {
+                each.remove();
+            } else if (host.now() - waiter.since >= host.timing().retry()) {
+                return waiter.replica.equals(replica);
+            }
+        }
+        return false;
+    }
+
+    void charge(int shard, int sender, Run run) {
         Account account = account(sender);
         Charge charge = new Charge(account, run.last().index(), bytes(run));
-        charges.computeIfAbsent(replica.shard, _ -> new ArrayDeque<>()).add(charge);
+        charges.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(charge);
         account.used += charge.bytes;
         used += charge.bytes;
-        if (replica.equals(account.favoured)) {
-            account.favouredAt = replica.host.now();
-        }
     }
 
     /** Refunds all but the entries after {@code committed} through {@code last}, and returns whether any are owed. */
-    boolean keepOnly(Replica replica, long committed, long last) {
-        ArrayDeque<Charge> owed = charges.getOrDefault(replica.shard, new ArrayDeque<>(0));
+    boolean keepOnly(int shard, long committed, long last) {
+        ArrayDeque<Charge> owed = charges.getOrDefault(shard, new ArrayDeque<>(0));
         while (!owed.isEmpty() && (owed.getFirst().lastIndex <= committed || owed.getLast().lastIndex > last)) {
             Charge charge = owed.getLast().lastIndex > last ? owed.removeLast() : owed.removeFirst();
             charge.account.used -= charge.bytes;
             used -= charge.bytes;
-            if (replica.equals(charge.account.favoured)) {
-                charge.account.favoured = null;
-            }
         }
         if (owed.isEmpty()) {
-            charges.remove(replica.shard);
+            charges.remove(shard);
         }
         return !owed.isEmpty();
     }

@@ -72,7 +72,7 @@ class LongTailsTest {
     /** Only A has them, from an earlier term, so nothing commits on B or C before a whole backlog has arrived. */
     @Test
     void backlogsThatCannotBeProvedAndDoNotFitTogetherGoInTurn() {
-        int shards = 8;
+        int shards = 24;
         Stage.play(1, Shape.plain(5, 5, shards), s -> {
             Map<String, String> keys = new TreeMap<>();
             IntStream.range(0, shards).mapToObj(n -> "t" + n)
@@ -81,13 +81,17 @@ class LongTailsTest {
             s.settle();
             s.isolate(s.b, s.c);
             s.run(3 * SECOND);
-            keys.forEach((tenant, key) -> commit(s, key, tenant, 100, 12_000));
+            // In rounds, since shards are copied in the order of their entries' times.
+            for (int round = 0; round < 4; round++) {
+                keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, 10_000));
+            }
             s.d.kill();
             s.e.kill();
             s.run(3 * SECOND);
             s.network.heal();
             s.until("every shard takes appends", () -> IntStream.range(0, shards)
-                    .allMatch(shard -> s.a.boot().engine().replica(shard).takesProposals()));
+                    .allMatch(shard -> Stream.of(s.a, s.b, s.c)
+                            .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
         });
     }
 

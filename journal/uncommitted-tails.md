@@ -1,0 +1,36 @@
+# Bounding uncommitted tails
+
+**Problem.** A follower keeps about 250 bytes for each entry that it cannot yet commit. A member that leads could send such
+entries to one follower until its heap was full, and so stop that node's other shards too. In `LongTailsTest` a follower
+took all 1,500 that it was sent.
+
+## Bounds on one shard's tail, which all fail
+
+These were worked through on paper. The hard case is honest: A, D and E commit a long log, D and E die, and B and C come
+back and elect A. Only A holds the backlog. It is of an earlier term, so nothing commits before B and C have all of it. To
+B and C, that is the same as a leader that invents entries of its own earlier term.
+
+| Rule | Why it fails |
+|---|---|
+| A window beyond the proven commit | In that case nothing can be proved, so the shard stops for good. |
+| The same, for entries of the current term only | The liar has itself elected again, and its entries are then of an earlier term. It chooses the last position that its ballot names. |
+| A window beyond what a second member attests | In that case there is no second member. |
+| Refuse only when a sure majority reports a low commit | B, C and an honest member that missed a commit can be that majority. Letting each new term move the limit mends this, and lets the liar move it with each election. |
+| Take the leader's window as proof: entry i + window implies that i committed | That is a commit on one node's word. |
+
+## What we built
+
+No rule can tell the two apart, but an honest backlog that does not fit in the heap never got through either. So the bound
+is on memory, for the whole node, and is charged to the sender (`TailBudget`). A liar uses up only its own ration, and the
+next leader's entries, which replace its tail, come out of another.
+
+A plain ration deadlocks when many shards each hold part of a backlog: eight shards with 100 entries each, on a ration of
+500, never came back in the simulator (`sim/plant copy-all-backlogs-at-once`). So the last part of a ration goes to one shard
+at a time. That also gets through backlogs whose sum would have filled the heap.
+
+**The price.** One unprovable backlog used to be limited by the heap, and is now limited to a quarter of `memory`, which by
+default is an eighth of the heap or less. An alarm says so, and the setting lifts it.
+
+**The hot path.** A small append onto a short tail is not counted, so an ordinary entry touches no new object.
+
+The simulator gives every node a ration of about 500 entries, so that its catch-ups meet the limit.
