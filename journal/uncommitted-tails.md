@@ -24,12 +24,18 @@ No rule can tell the two apart, but an honest backlog that does not fit in the h
 is on memory, for the whole node, and is charged to the sender (`TailBudget`). A liar uses up only its own ration, and the
 next leader's entries, which replace its tail, come out of another.
 
-A plain ration deadlocks when many shards each hold part of a backlog: eight shards with 100 entries each, on a ration of
-500, never came back in the simulator (`sim/plant copy-all-backlogs-at-once`). So the last part of a ration goes to one shard
+A plain ration deadlocks when many shards each hold part of a backlog: 24 shards with 75 entries each, on a ration of
+500, did not come back in the simulator (`sim/plant copy-all-backlogs-at-once`). So the last part of a ration goes to one shard
 at a time. That also gets through backlogs whose sum would have filled the heap.
 
+**Wrong first try.** That last part went to whichever shard asked first, and passed a test with eight shards. So did the
+plain ration, which is how we noticed that the test was too easy. With 24 it deadlocked too; by reading, B and C finish different
+shards, and a commit needs both. All members now choose the lowest waiting shard. A follower that waited also did not
+answer its leader, which resigned, so the waiting shards went through up to ten terms. It now acks.
+
 **The price.** One unprovable backlog used to be limited by the heap, and is now limited to a quarter of `memory`, which by
-default is an eighth of the heap or less. An alarm says so, and the setting lifts it.
+default is an eighth of the heap or less. An alarm says so, and the setting lifts it. A node with 24 MiB of `memory` copied
+300,000 entries of 256 shards in 11.0 s, against 8.7 s with no bound (one run each, on a busy machine, with the first try).
 
 **The hot path.** A small append onto a short tail is not counted, so an ordinary entry touches no new object.
 

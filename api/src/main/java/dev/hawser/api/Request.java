@@ -75,8 +75,7 @@ public sealed interface Request {
     record Call(String key, String operation, byte[] body) implements Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
-                "directory-mark", "genesis",
-                "outcome", "tenants", "credentials", "audit", "next-keys", RECEIPT);
+                "directory-mark", "genesis", "outcome", "tenants", "credentials", "audit", "next-keys", RECEIPT);
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -157,7 +157,8 @@ final class Follower implements Role {
     /** The leader asks where this log ends, having sent everything through {@code sent}. */
     void onProbe(long sent) {
         watch.heardLeader();
-        if (agreed() < sent) {
+        // A leader that gets no answer gives up its term, so a replica that must wait for room still acks.
+        if (agreed() < sent && host.tails().hasRoom(replica, replica.leader())) {
             askResend(agreed());
         } else {
             replica.ackSoon();

@@ -29,7 +29,7 @@ public final class TailBudget {
     private static final class Account {
         long used;
         /** The shards that have found no room, by number. */
-        final TreeMap<Integer, Waiter> waiters = new TreeMap<>();
+        final Map<Integer, Waiter> waiters = new TreeMap<>();
     }
 
     private record Waiter(Replica replica, long committed, long since) {
@@ -90,7 +90,7 @@ public final class TailBudget {
      * A commit may need several members to finish the same backlog, so all must choose alike: the lowest shard, once
      * it has waited long enough for the others to be known.
      */
-    private static boolean isNext(Replica replica, int sender, TreeMap<Integer, Waiter> waiters) {
+    private static boolean isNext(Replica replica, int sender, Map<Integer, Waiter> waiters) {
         Host host = replica.host;
         waiters.merge(replica.shard, new Waiter(replica, replica.chain.committedIndex(), host.now()),
                 (known, fresh) -> known.isStuckBehind(sender) ? known : fresh);

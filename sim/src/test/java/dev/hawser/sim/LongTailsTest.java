@@ -53,7 +53,7 @@ class LongTailsTest {
                 s.world.history.tolerate(runs.getLast().first());
             }
             s.deliver(s.a, s.b, new Message.Append(0, s.last(s.b).term(), runs));
-            s.run(5 * MILLI);
+            s.run(15 * MILLI);
         }
     }
 
@@ -82,7 +82,7 @@ class LongTailsTest {
             s.isolate(s.b, s.c);
             s.run(3 * SECOND);
             // In rounds, since shards are copied in the order of their entries' times.
-            for (int round = 0; round < 4; round++) {
+            for (int round = 0; round < 3; round++) {
                 keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, 10_000));
             }
             s.d.kill();

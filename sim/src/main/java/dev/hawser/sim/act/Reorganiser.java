@@ -77,7 +77,7 @@ final class Reorganiser {
         if (!budget.mayLose(machine) || !mayVacate(machine, active) || !budget.mayLose(machine)) {
             return;
         }
-        Machine rival = world.machine(dice.shuffled(active).getFirst());
+        Machine rival = world.machine(dice.shuffled(active.stream().filter(this::isKnown).toList()).getFirst());
         if (dice.oneIn(2) || !budget.mayLose(rival) || !leaving.add(rival.node)) {
             budget.markRemoved(machine);
             operator.order(Change.RemoveNode.byForce(machine.node));
