@@ -23,7 +23,7 @@ trust put both variants in one cluster, on different nodes. Costs are µs of one
 | Change | Result | Kept |
 |---|---|---|
 | Read a frame's replicas ahead, each to its full depth | Loop 15.5 and 16.3, against 16.2 to 16.5 without | no |
-| The same, one depth at a time across the batch, each shard once a turn (`Prefetch`) | Loop 7.3 to 7.8, against 8.1 to 8.4, at 70,000/s; 8.9 to 9.1 against 9.8 to 10.0 at 50,000/s | yes |
+| The same, one depth at a time across the batch, each shard once a turn | Loop 7.3 to 7.8, against 8.1 to 8.4, at 70,000/s; 8.9 to 9.1 against 9.8 to 10.0 at 50,000/s | until [flat lists](#flat-lists) |
 | The log writer encodes and indexes, and the loop only queues | With the two rows around it, the loop went from 15.6 to 11.0 at 40,000/s, in separate runs | yes |
 | Short messages are encoded once, on the loop (`Parcel`) | Encoding on the network threads fell from 4.8% of the profile to under 1%; the loop gained 1% | yes |
 | Positions as numbers in a ring (`RecentPositions`) | Late acks no longer ask the store, which was 2% of the profile | yes |
@@ -37,6 +37,47 @@ nothing, probably because a chain of dependent reads fills the processor's sched
 
 **Wrong guess.** We took the loop for the whole problem. Moving the store's work off it raised the rate at which it
 saturates, and left the total where it was: the same misses now happen on the log writer.
+
+## Flat lists
+
+We next blamed the tail at 70,000 a second on cold JVMs and on the collector. Twelve clusters on one quiet machine, most
+with their logs in memory to keep the disk out of it, said otherwise. One run each, with reads:
+
+| Cluster | The busiest loop, busy | p99, ms |
+|---|---|---|
+| Default, warmed for 12 s | 70% | 21 |
+| Warmed for 30 s | 81% | 51 |
+| Warmed for 35 s, six collector threads | 69% | 19 |
+| Four collector threads | 83% | 102 |
+| Generational Shenandoah, no pause over 10 ms | 81% | 41 |
+| Twenty nodes of one thread each, **at 100,000 a second** | 84%, sockets included | 77, all but 97 served |
+
+The tail follows the busiest loop, and that depends on which of the host's cores it got: the same build cost 9.7 to 11.3 µs
+an entry. A late loop also cost more for each entry, since it read ahead for 16 whole frames, which is more than the cache
+holds. The last row is about what several loops on a node could give: the same 236 µs an append, and 26 of the 32 cores.
+
+| Change | Result, in one cluster with the older build on two nodes |
+|---|---|
+| Read ahead 32 messages at a time; positions only as numbers; no compare-and-set in the store's queue | No gain: 9.5 and 10.0 against 9.8 and 10.3. The work on acks fell from 15% of the loop to 6%, and reading ahead rose from 19% to 39%. |
+| Each replica lists its objects in one array, and the network thread lists each message's (commit `4de3a6d`) | 7.8 to 8.3 against 10.0 and 10.7; then 8.1 and 8.7 against 9.2 and 9.7 |
+
+Walking the objects by depth took about a hundred instructions and several branches for each replica, so the processor
+had only two or three replicas in flight. A list takes about six instructions for each miss. Reading ahead is still 31% of
+the loop, and the store's queue 6%. The older nodes had been restarted and the newer had not, which may bias these figures.
+A comparison of whole clusters was void: the machine waited 150 to 480 s for its host in each one-minute run.
+
+Flags, each on one or two nodes of a cluster at 30,000 a second, in µs of the whole node for an entry:
+
+| | With | Without | Kept |
+|---|---|---|---|
+| The JVM's own limits on leaving out rare branches, instead of compiling all | 39.4 to 40.3 | 42.0 to 43.8 | no: the first move discards too much code |
+| Leaving them out once for each method | 41.5, 41.7 | 44.2, 44.9 | on nodes with four cores or more. After a kill their loops were no busier, and the compiler took up to a second more. |
+| Allocation that prefetches further ahead | 44.3, 44.6 | 44.2, 44.9 | no |
+| The parallel collector | 44.6, 43.3 | 44.2, 44.9 | no |
+
+A full collection after start-up cut a restarted node's first two pauses from 87 and 56 ms to 44 and 48, and took 147 ms
+itself. It was not kept. Part of those pauses is the virtual machine: its first touch of memory costs 0.88 s a gigabyte, and
+later ones 0.04.
 
 ## Threads that wait for a core
 

@@ -101,3 +101,4 @@ would also fill most of the machine. Reaching 55 µs would need a quarter of tod
 - One ack for a whole flush, naming its Merkle root. From the profile it would save about a third of the loop and under a
   tenth of the total, for a second way to commit.
 - Several loops on a node. Each would make its own seals, syncs and packets, which are two fifths of the cost.
+  [Twenty one-thread nodes](cache-misses.md#flat-lists) stood in for it.
