@@ -43,9 +43,22 @@ scenario_bulk() {
     evict_data
     millis=$(timed hawser verify --data "$cluster/node-5/data")
     speed verify-data "$stored" "$millis"
+    time_catch_up
+}
+
+# Node 5 copies whatever the scenarios before this one have written.
+scenario_idle_catch_up() {
+    use_cluster
+    kill_node 5
+    time_catch_up
+}
+
+time_catch_up() {
+    local stored
+    stored=$(metric 1 hawser_bytes_stored_total)
     rm -rf "$cluster/node-5/data"
-    millis=$(timed start_until_ready 5)
-    speed catch-up "$stored" "$millis"
+    evict_data
+    speed catch-up "$stored" "$(timed start_until_ready 5)"
 }
 
 # Moves one long shard to other nodes. Its speed is that of each new member's copy.

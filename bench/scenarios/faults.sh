@@ -131,7 +131,7 @@ leads_again() { [[ $name == slow-follower* ]] || (($(metric "$1" hawser_replicas
 # Node 5 comes back with an empty disk, and copies everything that the cluster holds.
 scenario_catching_up() {
     use_cluster
-    local began held
+    local began held MEASURE=$((2 * MEASURE)) # Long enough for its shards' leadership to return as well.
     held=$(metric 1 hawser_bytes_stored_total)
     kill_node 5
     rm -rf "$cluster/node-5/data"

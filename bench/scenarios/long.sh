@@ -9,15 +9,18 @@ by_span() {
         "$work/main.json"
 }
 
-# One load that makes ten million streams, with a line for each million.
+# Half of capacity on a cluster with one million streams, and then with ten. Small events at RATE make the streams.
 scenario_growing_streams() {
     new_cluster 5
-    local pace=${rate:-40000}
-    local SETUP=18 MEASURE=$((10600000 / pace)) # One append in twenty draws a stream that exists.
-    schedule
-    BYTES=512 standard_load main "$pace" --streams 2500
-    report main
-    by_span $(((MEASURE + 9) / 10))
+    local pace=${rate:-$CAPACITY} entries left
+    for entries in 1000000 10600000; do # One append in twenty draws a stream that exists.
+        while left=$((entries - $(metric 1 hawser_entries_stored_total))) && ((left > 0)); do
+            fill "$pace" $((left / pace + 2)) --tenant-set skew-0 --tenants "$TENANTS" --skew 0 --streams 2500 --bytes 64 --reads 0
+        done
+        schedule
+        standard_load main "$half"
+        report main "entries $(metric 1 hawser_entries_stored_total)"
+    done
 }
 
 # Spends the disk's burst with fio, and then holds the rate for two minutes. Without a rate, it asks for 85% of what fio
