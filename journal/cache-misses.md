@@ -40,7 +40,7 @@ saturates, and left the total where it was: the same misses now happen on the lo
 
 ## Flat lists
 
-We next blamed the tail at 70,000 a second on cold JVMs and on the collector. Twelve clusters on one quiet machine, most
+We next blamed the tail at 70,000 a second on cold JVMs and on the collector. Twelve clusters on two quiet machines, most
 with their logs in memory to keep the disk out of it, said otherwise. One run each, with reads:
 
 | Cluster | The busiest loop, busy | p99, ms |
@@ -54,7 +54,7 @@ with their logs in memory to keep the disk out of it, said otherwise. One run ea
 
 The tail follows the busiest loop, and that depends on which of the host's cores it got: the same build cost 9.7 to 11.3 µs
 an entry. A late loop also cost more for each entry, since it read ahead for 16 whole frames, which is more than the cache
-holds. The last row is about what several loops on a node could give: the same 236 µs an append, and 26 of the 32 cores.
+holds. The last row is about what several loops on a node could give: much the same 236 µs an append, and with the load 27 of the 32 cores.
 
 | Change | Result, in one cluster with the older build on two nodes |
 |---|---|
