@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -59,7 +60,13 @@ class LyingMemberTest {
     @Test
     void anOrderThatItDropsAndCallsDoneIsStillCarriedOut() throws Exception {
         String key = cluster.ok("credential create --admin --json").json().get("key").asText();
-        cluster.replace(LIAR, "order", _ -> (_, _) -> result(done(Id128.ZERO)::write));
+        // The command picks a node at random, so whichever gets the order first drops it for the liar.
+        AtomicBoolean dropped = new AtomicBoolean();
+        for (int node = 1; node <= 4; node++) {
+            cluster.replace(node, "order", honest -> (credential, call) -> dropped.getAndSet(true)
+                    ? honest.call(credential, call)
+                    : new Reply.Result(new byte[0]));
+        }
         cluster.replace(LIAR, "outcome",
                 _ -> (_, call) -> result(done(WireReader.whole(call.body(), Id128::read))::write));
 
