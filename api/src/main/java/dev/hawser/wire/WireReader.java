@@ -109,10 +109,18 @@ public final class WireReader {
     }
 
     public String string() {
-        byte[] bytes = bytes();
-        String text = new String(bytes, StandardCharsets.UTF_8);
-        require(text.indexOf('\uFFFD') < 0 || Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)), "not UTF-8");
+        String text = utf8(bytes());
+        if (text == null) {
+            throw new MalformedException("not UTF-8");
+        }
         return text;
+    }
+
+    /** Null unless the bytes are UTF-8. */
+    public static @Nullable String utf8(byte[] bytes) {
+        String text = new String(bytes, StandardCharsets.UTF_8);
+        // Bad bytes decode as U+FFFD, which then encodes as other bytes.
+        return text.indexOf('\uFFFD') < 0 || Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)) ? text : null;
     }
 
     public <T> List<T> list(int limit, Function<WireReader, T> readItem) {

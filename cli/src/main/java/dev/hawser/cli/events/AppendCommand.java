@@ -87,7 +87,7 @@ public final class AppendCommand extends HawserCommand {
             throw CliException.usage("standard input is empty; pipe the event in, or pass --format binary"
                     + " for an event without data");
         }
-        String text = Payloads.text(data);
+        String text = WireReader.utf8(data);
         String value = text != null && text.startsWith("\uFEFF") ? text.substring(1) : text;
         String problem = value == null ? "it is not UTF-8" : Payloads.jsonProblem(value);
         if (value != null && problem == null) {

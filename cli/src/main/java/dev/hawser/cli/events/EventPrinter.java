@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +37,9 @@ final class EventPrinter implements AutoCloseable {
 
     /** Adds to the object. */
     void print(List<StoredEvent> events) {
-        String first = opened ? ",{" : OPENING + "{";
+        String first = opened ? "," : OPENING;
         write(events,
-                (json, i) -> json.text(i == 0 ? first : ",{").fields(events.get(i), fromFeed, Breaks.SPACES).text("}"));
+                (json, i) -> json.text(i == 0 ? first : ",").event(events.get(i), fromFeed, Breaks.SPACES, null));
         opened |= !events.isEmpty();
     }
 
@@ -54,14 +53,7 @@ final class EventPrinter implements AutoCloseable {
 
     /** Prints a line for each event, with the cursor after it if there is one. */
     void printLines(List<StoredEvent> events, IntFunction<@Nullable String> cursors) {
-        write(events, (json, i) -> {
-            String cursor = cursors.apply(i);
-            json.text("{");
-            if (cursor != null) {
-                json.text("\"cursor\":\"").text(cursor).text("\",");
-            }
-            json.fields(events.get(i), fromFeed, Breaks.SPACES).text("}\n");
-        });
+        write(events, (json, i) -> json.event(events.get(i), fromFeed, Breaks.SPACES, cursors.apply(i)).text("\n"));
     }
 
     /** Returns when all that was printed has left this process. */
@@ -77,7 +69,7 @@ final class EventPrinter implements AutoCloseable {
         awaitWritten();
     }
 
-    private void write(List<StoredEvent> events, ObjIntConsumer<EventJson> asJson) {
+    private void write(List<StoredEvent> events, EventJson.Each asJson) {
         List<ByteBuffer> pieces = switch (format) {
             case RAW -> events.stream().map(event -> ByteBuffer.wrap(event.event().data())).toList();
             case JSON -> EventJson.pieces(events, asJson);

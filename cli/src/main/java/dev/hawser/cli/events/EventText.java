@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.Terminal;
+import dev.hawser.wire.WireReader;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,7 +15,7 @@ public final class EventText {
     /** Tab-separated, for people: version, id, type and data. */
     public static String plain(StoredEvent stored, boolean withOrigin) {
         Event event = stored.event();
-        String text = Payloads.text(event.data());
+        String text = WireReader.utf8(event.data());
         String data = text == null
                 ? "(" + event.data().length + " bytes)"
                 : event.json() ? oneLine(text) : text.stripTrailing();

@@ -3,10 +3,10 @@ package dev.hawser.cli.events;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Tells text and JSON from other bytes. */
@@ -15,16 +15,9 @@ final class Payloads {
 
     private Payloads() {}
 
-    /** Null unless the bytes are UTF-8. */
-    static @Nullable String text(byte[] data) {
-        String text = new String(data, StandardCharsets.UTF_8);
-        // Bad bytes decode as U+FFFD, which then encodes as other bytes.
-        return text.indexOf('\uFFFD') < 0 || Arrays.equals(data, text.getBytes(StandardCharsets.UTF_8)) ? text : null;
-    }
-
     /** Also in UTF-16, as PowerShell writes it, or in a legacy code page. Binary data that only starts with a brace is not. */
     static boolean beginsLikeJson(byte[] data) {
-        String text = text(data);
+        String text = WireReader.utf8(data);
         if (text != null) {
             return text.matches("(?s)\uFEFF?\\s*(\\{|\\[\\s*[{\"]).*");
         }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
+import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class BodyReader {
     }
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
-        if (!JsonText.isUtf8(bytes)) {
+        if (WireReader.utf8(bytes) == null) {
             throw Problem.badRequest("the body is not UTF-8; save it as UTF-8, and put binary data in data_base64");
         }
         int mark = BYTE_ORDER_MARK.length;

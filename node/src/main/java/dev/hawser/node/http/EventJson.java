@@ -1,16 +1,19 @@
 package dev.hawser.node.http;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.wire.WireWriter;
+import dev.hawser.wire.WireReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes stored events as JSON, for replies and for the command line. One thread uses each. */
 public final class EventJson {
@@ -23,37 +26,56 @@ public final class EventJson {
     public enum Breaks {
         KEPT, SPACES,
         /** For server-sent events: a line break starts a new data line, so none can start another field. */
-        DATA_LINES
-    }
+        DATA_LINES;
 
-    private record Piece(int from, int to, int bytes) {
-        ByteBuffer encode(ObjIntConsumer<EventJson> write) {
-            // Leaves room for base64, or for cursors.
-            EventJson json = new EventJson(bytes + bytes / 3);
-            for (int i = from; i < to; i++) {
-                write.accept(json, i);
+        String applyTo(String json) {
+            if (this == KEPT || (json.indexOf('\n') < 0 && json.indexOf('\r') < 0 && json.indexOf('\t') < 0)) {
+                return json;
             }
-            return ByteBuffer.wrap(json.out.array(), 0, json.out.size());
+            return this == SPACES
+                    ? json.replace('\n', ' ').replace('\r', ' ').replace('\t', ' ')
+                    : json.replace("\r\n", "\n").replace('\r', '\n').replace("\n", "\ndata: ");
         }
     }
 
-    private final WireWriter out;
-    private long second = Long.MIN_VALUE;
-    private String secondText = "";
+    /** Writes the event at a place in a list. */
+    public interface Each {
+        void write(EventJson json, int place) throws IOException;
+    }
 
-    private EventJson(int capacity) {
-        out = new WireWriter(capacity);
+    private record Piece(int from, int to, int bytes) {
+        ByteBuffer encode(Each each) {
+            // Leaves room for base64, or for cursors.
+            ByteArrayOutputStream out = new ByteArrayOutputStream(bytes + bytes / 3);
+            try (JsonGenerator generator = Json.generator(out)) {
+                EventJson json = new EventJson(generator, out);
+                for (int i = from; i < to; i++) {
+                    each.write(json, i);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return ByteBuffer.wrap(out.toByteArray());
+        }
+    }
+
+    private final JsonGenerator json;
+    private final ByteArrayOutputStream out;
+
+    private EventJson(JsonGenerator json, ByteArrayOutputStream out) {
+        this.json = json;
+        this.out = out;
     }
 
     /** One event as an object on one line, with its origin. */
     public static String line(StoredEvent event) {
-        WireWriter out = new EventJson(FIELD_BYTES + event.event().data().length).text("{")
-                .fields(event, true, Breaks.SPACES).text("}").out;
-        return new String(out.array(), 0, out.size(), StandardCharsets.UTF_8);
+        return StandardCharsets.UTF_8
+                .decode(pieces(List.of(event), (json, _) -> json.event(event, true, Breaks.SPACES, null)).getFirst())
+                .toString();
     }
 
     /** Calls {@code write} with the place of each event. That takes longer than fetching them, so cores share it. */
-    public static List<ByteBuffer> pieces(List<StoredEvent> events, ObjIntConsumer<EventJson> write) {
+    public static List<ByteBuffer> pieces(List<StoredEvent> events, Each write) {
         List<Piece> pieces = new ArrayList<>();
         for (int to = 0; to < events.size();) {
             int from = to;
@@ -73,7 +95,7 @@ public final class EventJson {
         List<ByteBuffer> page = new ArrayList<>();
         page.add(ByteBuffer.wrap("{\"events\":[".getBytes(StandardCharsets.US_ASCII)));
         page.addAll(pieces(events,
-                (json, i) -> json.text(i == 0 ? "{" : ",{").fields(events.get(i), withOrigin, breaks).text("}")));
+                (json, i) -> json.text(i == 0 ? "" : ",").event(events.get(i), withOrigin, breaks, null)));
         byte[] end = Json.object(256, others);
         page.add(
                 ByteBuffer.allocate(end.length + 1).put((byte) ']').put((byte) ',').put(end, 1, end.length - 1).flip());
@@ -81,64 +103,46 @@ public final class EventJson {
     }
 
     /** Adds text as it is. */
-    public EventJson text(String text) {
-        out.raw(text.getBytes(StandardCharsets.UTF_8));
-        return this;
+    public EventJson text(String text) throws IOException {
+        return raw(text.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Adds an event, without its braces. Feeds mix streams, so they ask for the origin. */
-    public EventJson fields(StoredEvent stored, boolean withOrigin, Breaks breaks) {
+    /** Adds an event as an object. Feeds mix streams, so they ask for the origin. */
+    public EventJson event(StoredEvent stored, boolean withOrigin, Breaks breaks, @Nullable String cursor)
+            throws IOException {
         Event event = stored.event();
+        json.writeStartObject();
+        if (cursor != null) {
+            json.writeStringField("cursor", cursor);
+        }
         if (withOrigin) {
-            text("\"tenant\":\"").escaped(stored.tenant()).text("\",\"stream\":\"").escaped(stored.stream())
-                    .text("\",");
+            json.writeStringField("tenant", stored.tenant());
+            json.writeStringField("stream", stored.stream());
         }
-        text("\"version\":").text(Long.toString(stored.version())).text(",\"id\":\"").escaped(event.id());
-        text("\",\"type\":\"").escaped(event.type()).text("\",\"time\":\"").time(stored.timeMillis());
+        json.writeNumberField("version", stored.version());
+        json.writeStringField("id", event.id());
+        json.writeStringField("type", event.type());
+        json.writeStringField("time", Instant.ofEpochMilli(stored.timeMillis()).toString());
         // The flag is only the writer's claim: a Java client can set it on any bytes.
-        JsonText.Kind kind = event.json() ? JsonText.kind(event.data()) : JsonText.Kind.NOT_JSON;
-        if (kind == JsonText.Kind.NOT_JSON) {
-            text("\",\"data_base64\":\"").out.raw(Base64.getEncoder().encode(event.data())).u8('"');
-        } else if (kind == JsonText.Kind.ONE_LINE || breaks == Breaks.KEPT) {
-            text("\",\"data\":").out.raw(event.data());
+        String text = event.json() ? WireReader.utf8(event.data()) : null;
+        if (text != null && Json.isValue(event.data())) {
+            json.writeFieldName("data");
+            json.writeRawValue("");
+            String shown = breaks.applyTo(text);
+            raw(shown.equals(text) ? event.data() : shown.getBytes(StandardCharsets.UTF_8));
         } else {
-            text("\",\"data\":").withoutBreaks(event.data(), breaks);
+            byte[] base64 = Base64.getEncoder().encode(event.data());
+            json.writeFieldName("data_base64");
+            json.writeRawUTF8String(base64, 0, base64.length);
         }
+        json.writeEndObject();
         return this;
     }
 
-    private EventJson escaped(String text) {
-        out.raw(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+    /** The generator takes raw text only as characters. */
+    private EventJson raw(byte[] bytes) throws IOException {
+        json.flush();
+        out.writeBytes(bytes);
         return this;
-    }
-
-    /** As {@link Instant#toString} would, which is too slow to call for every event. */
-    private void time(long millis) {
-        if (millis / 1000 != second) {
-            second = millis / 1000;
-            secondText = Instant.ofEpochSecond(second).toString().replace("Z", "");
-        }
-        int part = (int) (millis % 1000);
-        text(secondText);
-        if (part > 0) {
-            out.u8('.').u8('0' + part / 100).u8('0' + part / 10 % 10).u8('0' + part % 10);
-        }
-        out.u8('Z');
-    }
-
-    private void withoutBreaks(byte[] json, Breaks breaks) {
-        int start = 0;
-        for (int i = 0; i < json.length; i++) {
-            if (json[i] == '\n' || json[i] == '\r' || (json[i] == '\t' && breaks == Breaks.SPACES)) {
-                out.raw(json, start, i - start);
-                start = i + 1;
-                if (breaks == Breaks.SPACES) {
-                    out.u8(' ');
-                } else if (json[i] == '\r' || i == 0 || json[i - 1] != '\r') {
-                    text("\ndata: ");
-                }
-            }
-        }
-        out.raw(json, start, json.length - start);
     }
 }

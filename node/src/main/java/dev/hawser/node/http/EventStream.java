@@ -68,8 +68,8 @@ final class EventStream implements Response.Chunks {
         if (inPages) {
             return message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES));
         }
-        return EventJson.pieces(events, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: {")
-                .fields(events.get(i), true, EventJson.Breaks.DATA_LINES).text("}\n\n"));
+        return EventJson.pieces(events, (json, i) -> json.text("id: ").text(batch.cursorAfter(i)).text("\ndata: ")
+                .event(events.get(i), true, EventJson.Breaks.DATA_LINES, null).text("\n\n"));
     }
 
     private static List<ByteBuffer> message(String firstLine, List<ByteBuffer> data) {

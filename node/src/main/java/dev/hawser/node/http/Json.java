@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import dev.hawser.api.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** Jackson's streaming API, set up so that payloads pass through it unchanged. */
@@ -41,8 +42,22 @@ final class Json {
         return bytes.toByteArray();
     }
 
+    /** Writes values with nothing between them. */
+    static JsonGenerator generator(OutputStream out) throws IOException {
+        return FACTORY.createGenerator(out).setRootValueSeparator(null);
+    }
+
     static JsonParser parser(byte[] bytes, int start) throws IOException {
         // A factory remembers the keys that its parsers saw. Callers choose those, so each parser gets its own.
         return FACTORY.copy().createParser(bytes, start, bytes.length - start);
+    }
+
+    /** Whether text is exactly one JSON value. It must be known to be UTF-8: Jackson lets overlong forms through. */
+    static boolean isValue(byte[] text) {
+        try (JsonParser parser = parser(text, 0)) {
+            return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+        } catch (IOException e) {
+            return false;
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.Limits;
+import dev.hawser.wire.WireReader;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -97,9 +98,10 @@ record Target(List<String> path, Map<String, String> query) {
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest(Problem.quote(text) + " has a bad percent escape; write a percent sign as %25");
         }
-        if (!JsonText.isUtf8(bytes)) {
+        String decoded = WireReader.utf8(bytes);
+        if (decoded == null) {
             throw Problem.badRequest(Problem.quote(text) + " is not percent-encoded UTF-8");
         }
-        return new String(bytes, StandardCharsets.UTF_8);
+        return decoded;
     }
 }

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class AppendBodyTest {
                 "\uFEFF\r\n{ \"events\" : [ { \"type\" : \"請\" , \"data\" :\r\n %s \r\n} ] }\r\n\r\n")) {
             Event event = parse(frame.formatted(value)).events().getFirst();
             assertEquals(value, event.text());
-            assertTrue(JsonTextTest.isValue(event.data()));
+            assertTrue(isShownAsJson(event.data()));
         }
     }
 
@@ -90,15 +91,20 @@ class AppendBodyTest {
             "\uFEFF1",
             "\"\n\"", "01", "tru", "1\0", "\"\\x\"", "[1,]", "}", "{} x"})
     void whatIsNotOneValueIsNeverPlacedInAReply(String stored) {
-        assertFalse(JsonTextTest.isValue(stored.getBytes(UTF_8)));
+        assertFalse(isShownAsJson(stored.getBytes(UTF_8)));
     }
 
     @Test
     void overlongUtf8IsNotAValue() {
-        assertFalse(JsonTextTest.isValue(new byte[]{'"', (byte) 0xC0, (byte) 0xA2, '"'}));
+        assertFalse(isShownAsJson(new byte[]{'"', (byte) 0xC0, (byte) 0xA2, '"'}));
     }
 
     private static AppendBody parse(String body) {
         return AppendBody.parse(body.getBytes(UTF_8));
+    }
+
+    private static boolean isShownAsJson(byte[] data) {
+        return !EventJson.line(new StoredEvent("t", "s", 1, 1, 0, new Event("e", "", data, true)))
+                .contains("data_base64");
     }
 }
