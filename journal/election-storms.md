@@ -63,3 +63,31 @@ majority is better placed, and stands last.
 
 **After.** The same scenario and seed: moves in 9.5 s, rotation in 17.1 s, no client error, longest stall 2.1 s (1.5 s with
 no fault, on a machine at load average 59).
+
+## Elections with no fault
+
+**How we knew.** On 480 one-core boxes terms rose by 19,909 in 310 s, of which the faults explain about 4,000. We logged each
+change in a node's view of its peers on 30 such boxes, and took the loop's stack whenever it was 250 ms overdue.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A node stood aside for ordinary jitter | 12 times on 30 boxes, at round trips of 15 to 31 ms. Each moves its shards twice. | The harmless delay is eight flushes: 40 ms on one core, not 10. |
+| A node's first HTTPS request stopped its loop | The history's client speaks HTTP. The stacks showed classes being loaded, and the JDK's root certificates being read for a TLS context that checks none. | The start-up cache holds those classes, and the context is given no roots. Two clusters of 15 went from 15 and 12 elections to none. |
+
+**Wrong guess:** that a storm could leave shards without a leader. After one, `status` on 1,000 nodes had named 8 such
+shards. In the simulator, eight storms of pauses and delays, of 14 to 21 terms, left every shard ready within 984 ms.
+But `status` gathers its reports over seconds, and calls a shard down if a follower's report names a leader whose own is
+from before it led. That is the likely cause; the run kept no reports to prove it. `status` now asks such a shard's
+members again.
+
+## Leadership returned to a node that was swamped
+
+**How we knew.** When 6 of 30 one-core boxes restarted under load, the p99 was 2 to 8 s for 20 s, long after the failover.
+A restarted node compiles its code and catches up at once, and was handed each shard as soon as that one was level.
+
+**Fix.** A pulse says how late its sender's loop runs: 0 to 5 ms on a warm box, and 45 to 150 ms on one that is catching up.
+A shard returns only to a node that is within 2 ms, or no later than the stand-in. With 3 of 15 boxes restarted, the worst
+second after the failover then had a p99 of 786 ms. That run had 48 clients a node, and the first had 192.
+
+**Tried and removed** (`574034f`): a leader that runs late also gives its shards up. Beside a cluster without the rule, under a
+scan and a removal, it had 72 elections against 42, a stall of 3.6 s against 1.2, and the same p99.
