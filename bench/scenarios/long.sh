@@ -24,7 +24,7 @@ scenario_growing_streams() {
 }
 
 # Spends the disk's burst with fio, and then holds the rate for two minutes. Without a rate, it asks for 85% of what fio
-# wrote in its last 10 s, at 12.4 KB an append. Deleting fio's files any sooner could give a virtual disk its burst back.
+# wrote in its last 10 s, at 13.4 KB an append. Deleting fio's files any sooner could give a virtual disk its burst back.
 scenario_sustained() {
     new_cluster 5
     local carried
@@ -32,7 +32,7 @@ scenario_sustained() {
     carried=$(fio --name=disk --directory="$cluster/fio" --numjobs=5 --size=12g --fallocate=none --time_based \
         --ramp_time=18 --runtime=10 --rw=write --bs=256k --direct=1 --fdatasync=1 --group_reporting --output-format=json |
         jq '.jobs[0].write.bw_bytes')
-    local MEASURE=120 asked=$((carried * 85 / 100 / 12400))
+    local MEASURE=120 asked=$((carried * 85 / 100 / 13400))
     schedule
     standard_load main "${rate:-$((asked < CAPACITY ? asked : CAPACITY))}"
     report main "disk $((carried / 1000000)) MB/s"

@@ -3,7 +3,6 @@ package dev.hawser.engine;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Message;
-import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Reads stored runs for members that are behind: off the loop, and only as fast as each of them works.
+ * Sends stored runs to members that are behind, and only as fast as each of them works.
  * Old runs each cost the receiver a signature, so a link full of them would hold up live entries for seconds. A probe
  * therefore follows each read's batches, and only its echo lets another read start.
  *
@@ -22,13 +21,6 @@ import java.util.function.Consumer;
  * read while they are in the cache, and arrive while the receiver remembers their shared signature.
  */
 final class CatchUp {
-    private static final int BATCH_BYTES = 256 << 10;
-    /** A shard has one read at a time, so one that is copied alone needs larger ones. */
-    private static final int LONE_BATCH_BYTES = 1 << 20;
-    /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
-    private static final int MAX_BATCH_BYTES = 12 << 20;
-    /** What a run counts as at least, for its signature. */
-    private static final int LEAST_RUN_BYTES = 2048;
     private static final int LOADS_PER_TASK = 16;
     private static final int BUSY_TASKS_PER_PEER = 4;
     /** With no appends to delay, a longer queue keeps the receiver's threads fed. */
@@ -36,12 +28,11 @@ final class CatchUp {
 
     /** The runs that all of a lane's shards read in one round. */
     private static final int ROUND_RUNS = 8192;
-    private static final int MOST_RUNS = BATCH_BYTES / LEAST_RUN_BYTES;
     /** So often, a read serves the newest entries instead: a shard that is nearly level must not wait for a copy. */
     private static final int NEWEST_EVERY = 8;
 
     /** {@code after} is the time of the entry before, if this goes on from another load, and otherwise 0. */
-    private record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then, long after, long number) {}
+    record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then, long after, long number) {}
 
     private static final class Lane {
         final TreeSet<Load> loads = new TreeSet<>(
@@ -54,7 +45,7 @@ final class CatchUp {
 
     private final Loop loop;
     private final Flusher flusher;
-    private final Repairs repairs;
+    private final CatchUpReader reader;
     private final Map<Integer, Lane> lanes = new TreeMap<>();
     private long loadCount;
     /** While a batch is being delivered, the time of its last entry. */
@@ -63,7 +54,7 @@ final class CatchUp {
     CatchUp(Loop loop, Flusher flusher, Repairs repairs) {
         this.loop = loop;
         this.flusher = flusher;
-        this.repairs = repairs;
+        reader = new CatchUpReader(loop, repairs);
     }
 
     void load(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
@@ -102,13 +93,14 @@ final class CatchUp {
 
     private void start(int node, Lane lane) {
         boolean newest = ++lane.started % NEWEST_EVERY == 0;
-        int mostRuns = Math.clamp(ROUND_RUNS / lane.loads.size(), MOST_RUNS / LOADS_PER_TASK, MOST_RUNS);
+        int mostRuns = Math.clamp(ROUND_RUNS / lane.loads.size(), CatchUpReader.MOST_RUNS / LOADS_PER_TASK,
+                CatchUpReader.MOST_RUNS);
         List<Load> loads = new ArrayList<>();
         while (loads.size() < LOADS_PER_TASK && !lane.loads.isEmpty()) {
             loads.add(newest ? lane.loads.removeLast() : lane.loads.removeFirst());
         }
         lane.tasks++;
-        loop.offload(() -> read(loads, mostRuns), batches -> {
+        loop.offload(() -> reader.read(loads, mostRuns), batches -> {
             lane.tasks--;
             lane.loads.addAll(loads.subList(batches.size(), loads.size()));
             for (int i = 0; i < batches.size(); i++) {
@@ -126,36 +118,5 @@ final class CatchUp {
                 : load.after;
         load.then.accept(runs);
         deliveredThrough = 0;
-    }
-
-    private List<List<Run>> read(List<Load> loads, int mostRuns) {
-        List<List<Run>> batches = new ArrayList<>();
-        long bytes = 0;
-        long runs = 0;
-        while (batches.size() < loads.size() && Math.max(bytes, runs * LEAST_RUN_BYTES) < BATCH_BYTES) {
-            batches.add(read(loads.get(batches.size()), mostRuns, loads.size() == 1 ? LONE_BATCH_BYTES : BATCH_BYTES));
-            bytes += batches.getLast().stream().mapToLong(Run::weight).sum();
-            runs += batches.getLast().size();
-        }
-        loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, bytes);
-        return batches;
-    }
-
-    private List<Run> read(Load load, int mostRuns, int mostBytes) {
-        List<Run> runs = new ArrayList<>();
-        try {
-            int bytes = 0;
-            for (Run run = loop.store.run(load.shard, load.from); run != null;) {
-                runs.add(run);
-                bytes += run.weight();
-                boolean enough = run.last().term() > load.pastTerm
-                        ? bytes >= mostBytes || runs.size() >= mostRuns
-                        : bytes >= MAX_BATCH_BYTES;
-                run = enough ? null : loop.store.run(load.shard, run.last().index() + 1);
-            }
-        } catch (DamagedException damage) {
-            repairs.found(damage);
-        }
-        return runs;
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the index's files and the snapshot in step with the log. The event loop hands over; one task does the I/O. */
+/** Keeps the index's files and the snapshot in step with the log. The recorder hands over; one task does the I/O. */
 final class Indexer {
     /** There is no image for a memtable that filled during a replay. */
     private record Frozen(Memtable memtable, Catalog.@Nullable Image image) {}

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the store knows of one replica besides its index. The event loop changes it; any thread may locate entries. */
+/** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
 final class Replica {
     /** An address at which there is never a record. */
     static final long NOWHERE = 0;

@@ -49,7 +49,7 @@ public final class Index {
         return memtables.get(1);
     }
 
-    /** Clearing a large memtable takes milliseconds, which the event loop cannot spare. */
+    /** Clearing a large memtable takes milliseconds, which the log's writer cannot spare. */
     void prepareSpare() {
         if (spare == null && memtableRows >= LEAST_SPARE_ROWS) {
             spare = new Memtable(memtableRows);
