@@ -25,9 +25,12 @@ final class ReplicaHost implements Host, Peers {
     private static final long CHORE_NANOS = 3_000_000;
     /** A node that lags is handing its shards over, and their appends are slow until it has. */
     private static final long LAGGING_CHORE_NANOS = CHORE_NANOS / 8;
+    /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
+    private static final int YIELDING = 8;
     private static final int CHORES_AT_ONCE = 16;
 
     final CampaignWindow campaigns;
+    final Throttle throttle;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -38,11 +41,12 @@ final class ReplicaHost implements Host, Peers {
     private final Pacer pacer;
     private final TailBudget tails;
     private long nextChoreAt;
-    private long nextCopyAt;
+    private long copiedAt;
 
     ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp, Pacer pacer) {
         this.pacer = pacer;
-        nextCopyAt = loop.now();
+        copiedAt = loop.now();
+        throttle = new Throttle(loop.settings, loop.now());
         this.loop = loop;
         this.flusher = flusher;
         this.liveness = liveness;
@@ -180,10 +184,11 @@ final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean mayStartCopy() {
-        if (loop.now() - nextCopyAt < 0 || !mayStartChore()) {
+        long gap = (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
+        if (loop.now() - copiedAt < (throttle.appendsAreLate() ? YIELDING * gap : gap) || !mayStartChore()) {
             return false;
         }
-        nextCopyAt = loop.now() + (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
+        copiedAt = loop.now();
         return true;
     }
 
