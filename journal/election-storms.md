@@ -72,7 +72,7 @@ change in a node's view of its peers on 30 such boxes, and took the loop's stack
 | Cause | Evidence | Fix |
 |---|---|---|
 | A node stood aside for ordinary jitter | 12 times on 30 boxes, at round trips of 15 to 31 ms. Each moves its shards twice. | The harmless delay is eight flushes: 40 ms on one core, not 10. |
-| A node's first HTTPS request stopped its loop | The history's client speaks HTTP. The stacks showed classes being loaded, and the JDK's root certificates being read for a TLS context that checks none. | The start-up cache holds those classes, and the context is given no roots. Two clusters of 15 went from 15 and 12 elections to none. |
+| A node's first HTTPS request stopped its loop | The history's client speaks HTTP. The stacks showed classes being loaded, and the JDK's root certificates being read for a TLS context that checks none. | The start-up cache holds those classes, and the context is given no roots. Two clusters of 15 went from 15 and 12 elections to none, though their p99 still rose to seconds as its scans began. |
 
 **Wrong guess:** that a storm could leave shards without a leader. After one, `status` on 1,000 nodes had named 8 such
 shards. In the simulator, eight storms of pauses and delays, of 14 to 21 terms, left every shard ready within 984 ms.

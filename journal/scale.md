@@ -4,15 +4,12 @@
 
 ## What could be had
 
-The plan was 600 one-core boxes and load machines for them, then 1,000. The VM service refused many requests and met
-others in part. The most that we held was 672 boxes, for under half an hour, and none with more than one core. A one-core
-load machine can offer about 1,000 appends and reads a second, so 190 of them had to make the load, which left 480 nodes.
+The plan was 600 one-core boxes and load machines for them, then 1,000. At first the VM service gave at most 672 boxes, none
+with more than one core, so 190 had to make the load for 480 nodes; `git log -p docs/scale.md` has those tables. Later it gave
+600 and 60 four-core load machines. That run took most of the budget, so 1,000 boxes were never held.
 
-An earlier build had 185 boxes. It carried 77,083 appends a second through the same faults, with a p99 of 3.8 s, and of
-seconds even with no fault; `git log -p docs/scale.md` has those tables.
-
-Two runs were lost to our own scripts. One started its loads before the tenants were made. On 480 boxes the timed removal
-stopped before giving its order, since a node had a newer directory than the one that it had read.
+Three runs were lost to our own scripts: loads that started before their tenants were made, a timed removal that gave no
+order, and a start time too near for 24 load machines.
 
 ## Bottlenecks, in the order met
 
@@ -132,19 +129,71 @@ pulse cost 135 µs, and the profile is flat: ten processes share a core's 1 MB c
 | And a flush each 40 ms instead of 20 | 74 / 204 | 0 | |
 | Sleeping between flushes, deaf to the sockets | 95 / 175, with a quarter less CPU | 0 | |
 
-The real 300 still miss ([figures](../docs/scale.md#many-nodes-on-one-machine)). A second run, on another machine of the same
-size, served 10,023 of 12,500 a second at a p50 of 3.1 s and 2.6 ms of CPU an append, with 475 threads runnable. One node's
-profile was flat: the shared network and replica thread 72%, the log writer 15%, pulses 5%, reads 5% and the compiler 2%.
-The largest single item, at 7%, was SHA-256, which the quick compiler runs without the processor's instructions for it.
+The real 300 then served only 5,503 and 10,023 of 12,500 a second, and we blamed the cost of an append. That was a **wrong
+guess**. At the same density, 75 processes on eight cores served twice their share on the same CPU: a flush costs much and an
+entry little, so the nodes fill the machine at any rate. What fell behind was the load's one thread, among 475 runnable ones.
+With eight threads, [all is served](../docs/scale.md#many-nodes-on-one-machine).
+
+The tail is still missed. A node's profile is flat: SHA-256 8%, system calls 16%, signatures 5%, and the rest is quickly
+compiled code on cold caches. These ran on two such machines, whose speeds differ.
+
+| 75 processes on eight cores, 3,125/s | First machine, p50 / p99 | Second |
+|---|---|---|
+| Before | 114 / 251 | 122 / 297, with eight load threads |
+| The optimising compiler, after 130 s; it still took a fifth of the machine | 115 / 272 | |
+| More inlining by the quick compiler | | 199 / 676 |
+| SHA-256 from the signature library (kept) | 91 / 208 | |
+| And a pause between flushes that grows when the loop is a quarter of it late | | 79 / 167 |
+| Or a sixteenth (`b1576dd`) | | 69 / 131 |
+
+On one-core boxes both growing pauses did harm: p99 272 and 540 against 139, from a cold start. So the rule went, and the
+longest fixed pause became 30 ms instead of 20, which is about where the log writer's share says that it had settled.
+
+### Warming up ahead of time
+
+JDK 25's start-up cache can hold method profiles. We added 12 s of load to the rehearsal that makes it, and had the compiler
+start from those profiles (`-XX:+SkipTier2IfPossible`). Two clusters of 15 boxes then took 6,250 appends a second.
+
+| | C2 time of a node in the first 70 s of load | p99 over 145 s |
+|---|---|---|
+| Classes only (kept) | 8.7 s | 245 ms |
+| With those profiles | 5.0 s | 1,019 ms |
+
+The compiler's work comes sooner, when the node can least afford it; the second cluster's load machine also used that cache.
+After a restart the two were alike. What helped was to [keep leadership away](election-storms.md#leadership-returned-to-a-node-that-was-swamped)
+from a node until it has time.
+
+### What grows with the cluster
+
+On 480 boxes the p99 with no fault was 1,057 ms, against 151 on 120. A node's own cost does not grow:
+
+| Boxes, at 417 appends and reads a second | 15 | 60 | 120 | 480 | 600 |
+|---|---|---|---|---|---|
+| Network and replica thread, % of the median box | 21 | 20 | 20 | 18 | 21 |
+
+Three other things did:
+
+- **Saturated load machines.** At 480 they lost 22% of their time to the host, and at 120, 11%.
+- **Clients for each node.** On 30 boxes, 192 connections a node instead of 4 took the median second's p99 from about 55 ms to
+  about 115. The tunnel and the host pay for each packet. At 600, the median box lost 10% to the host, against 2% at 60.
+- **[Elections with no fault](election-storms.md#elections-with-no-fault).** With two causes mended, terms rose by 5,663 on 600
+  boxes, of which the faults explain about 3,300. The longest stall fell from 33 s to 12.
+
+### One node left on its old key
+
+On 480 boxes `keys rotate` gave node 196 no key. The command asked each node once for its next public keys, and never again
+if that failed; this box had restarted, and had 5% of its time idle. It now asks again whenever the node answers `status`.
 
 ## Not solved
 
-- **The latency limit on a fleet of such boxes.** Leadership leaves a node only when it is four times slower than its
-  peers, and a token read goes to any replica. Both would have to avoid boxes that are merely pausing.
-- **Hundreds of boxes.** At the same load a box, 480 had ten times the p99 of 60, and terms rose by 19,909 in 310 s. The load
-  machines were saturated and two thirds of the nodes' boxes were held back. How many elections were slow nodes standing aside,
-  and how many were timeouts, is not known.
+- **A leader whose core is full.** Its appends wait for seconds, and a scan or a copy is enough to fill it. Its stacks then show
+  ordinary work and answers to pings, which every waiting client sends ten times a second. Moving its shards away
+  [did not help](election-storms.md#leadership-returned-to-a-node-that-was-swamped), since its peers have little room either.
 - **Refusals in a fault.** A small node queues about a second of appends, and refuses the rest. The client does not retry those.
+- **250,000 a second on 60 cores.** On 15 four-core boxes, the tunnel's daemon and the kernel's workers took a fifth of the
+  CPU, and the boxes refused appends while 12 to 35% idle. We did not profile that run.
+- **A directory change at 2,000 packed nodes.** Applying one costs a node under 1 ms, two fifths of it in walking the
+  placements. We did not find where the rest of the 2.6 s goes.
 
 ## What 10,000 nodes would take
 
@@ -156,4 +205,4 @@ None of this is measured.
   seconds on its loop.
 - **Status by relay.** One command cannot hold 10,000 connections and reports. Nodes would sum them along the overlay.
 - **Clients near their shards.** A client with a connection to every node sends each request in a packet of its own.
-- **Compiled code at start.** A small node should not spend its first minute compiling.
+- **Compiled code at start.** Profiles alone do not spare a small node its first minute of compiling.
