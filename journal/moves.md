@@ -1,7 +1,7 @@
 # Moves and removals under load
 
-**The target is still missed:** 300 shards should move with a stall within 250 ms and a p99 within 50 ms. Fifteen JVMs
-share 32 cores here, half or more of them are busy before the move starts, and the move then runs the machine out of CPU.
+300 shards should move with a stall within 250 ms and a p99 within 50 ms. Fifteen JVMs share 32 cores here, and more than
+half of the cores are busy before the move starts. [Performance](../docs/performance.md#changes-under-load) has the result.
 
 ## Pacing a catch-up (14e3d7d)
 
@@ -58,6 +58,41 @@ a second on five nodes (362 µs an append against 411, one run each on a busy ho
 
 Our wrong guess was that lost messages and their retry timers made the stall. Not tried: one node to a machine, where a
 compiler does not take a neighbour's cores.
+
+## The compiler again
+
+At `7b28b84` the first move still had a p99 of 170 ms and a stall of 735, from a p99 of 15 before it. On a busy development
+machine, the profile of three nodes showed as many samples a second during the move as before it, once the optimising
+compiler was left out; the compiler had a third of all samples. Appends to shards that were not moving were as slow as the
+others. A second move on the same processes had a p99 of 46 ms against the first's 227.
+
+So the first move still discarded compiled code: 36 times on one node, and the decoder, the gate and the replica's inbox were
+each compiled three or four times.
+
+| Trap | Cause | Change |
+|---|---|---|
+| `speculate_class_check` | The compiler assumed the kinds of message seen so far. The trap limits do not cover that. | `-XX:-UseTypeSpeculation` |
+| `uninitialized` | The first use of a class, such as a rare message | `RareCases` initialises them at the start. |
+| `uninitialized`, `unloaded` | The first use of a lambda. The rehearsal had three nodes, so its "move" only changed leaders. | It has six, and copies shards. |
+
+Given to the nodes alone, that flag made them silently ignore the start-up cache, so it is now given to every command.
+
+## Yielding to appends
+
+A node starts copies eight times more rarely while over one append in twenty is late (`b5b7d79`). It never stops, since
+the move may be the cure. One run each at 10,000 appends a second:
+
+| Build | p50 / p99, ms | Stall, ms | Took, s | Stolen, s |
+|---|---|---|---|---|
+| `7b28b84` | 29 / 170 | 735 | 9.1 | 24 |
+| `9c20780`, with the three changes | 8.5 / 54 | 112 | 8.3 | 125, over three loads |
+| the same processes, a second move | 11 / 65 | 162 | 8.3 | |
+| and with yielding | 6.5 / 50 | 118 | 9.4 | 29, over two |
+
+The later builds also have a faster hot path and a longer warm-up, and in each of their runs the load generator
+[paused itself](overload.md#the-generator-was-the-slow-part) for about 90 ms before the move began. So **yielding has not been shown to
+help** here. We kept it for nodes that are saturated, where it has not been measured. It paces each leader's own shards, so it
+does little when 300 shards have 300 leaders.
 
 ## Removal
 

@@ -40,3 +40,17 @@ burst of retries, so we made it wait 1.5 s. The next such run refused none, but 
 had, so the cause is not proved.
 
 The throttle did not help the neighbours of a tenant that floods the disk with large events. [A queue](fair-queue.md) did.
+
+## The generator was the slow part
+
+Refusals seemed to take 436 and 913 ms at the p99, while the generator was as far behind its own schedule. We guessed that
+making or refusing a request cost too much. But a profile at 75,000 a second showed its pacing thread using a third of a core.
+
+The generator collects its garbage just before a run, and G1 then shrank the heap from 3.9 GB to 64 MB. It grew again under
+load, onto pages that the virtual machine had never touched.
+
+| Design | The generator's lag in `overload` | |
+|---|---|---|
+| As it was (`7b28b84`) | 962 ms | |
+| Touch pages when the heap takes them (`c2895c8`) | 27 ms | In other runs the heap grew inside a pause, which took 80 to 270 ms and spoilt their tails. |
+| Also never shrink it, and grow it only when it is full (`c6ddedc`) | see [performance](../docs/performance.md#faults-and-overload) | Chosen. |
