@@ -55,3 +55,14 @@ and we could not try it on hundreds of nodes, so the way that was measured there
 | Profiles go on trusting a stolen authority | A client has nothing else to tell the thief's successor from the real one. |
 | Two `keys revoke` commands at once can stop a shard | `keys enrol` undoes it, and nothing is lost. |
 | `--force` and `--accept-loss` lose data | They are not defaults, and say so. A forced removal is marked in `audit`. |
+
+## A retired seed saw the key
+
+A review found that a new client sent its key with its first request for routes, to a seed that it knew only by a
+certificate. A removed node keeps its certificate, and stays in every profile made before the removal.
+
+| Option | |
+|---|---|
+| Say so in the promises | Done at first. It is a leak under default settings, so that was no fix. |
+| Prove the key without showing it | Nodes store a hash of each key, so a removed node could undo any exchange built on that. It needs signing keys as credentials, a new stored format, and does nothing for HTTPS. Not built. |
+| Ask for routes without the key, until two nodes give the same | Built. It costs a second handshake, which most clients need anyway, and shows the nodes' addresses to anyone with a client certificate. |

@@ -65,6 +65,9 @@ public sealed interface Request {
 
     /** Answered by {@link Reply.Routes}, at any node. */
     record Routes(String key) implements Request {
+        /** Needs only the client certificate. It lets a client learn which nodes are retired before it shows its key. */
+        public static final Routes KEYLESS = new Routes("");
+
         @Override
         public void write(WireWriter out) {
             out.u8(4).string(key);

@@ -47,7 +47,9 @@ public final class HawserClient implements AutoCloseable {
     /** Returns at once: each node is dialled when a request first needs it. */
     public static HawserClient connect(Profile profile, ClientOptions options) {
         SslContext tls = profile.tls();
-        return open(profile.cluster(), profile.seeds(), () -> tls, options).withKey(profile.key());
+        // An operator must be able to reach the last node that is up, and checks for itself what it is told.
+        boolean wary = profile.authorities().isEmpty() && options.routes() == null;
+        return open(profile.cluster(), profile.seeds(), wary, () -> tls, options).withKey(profile.key());
     }
 
     /**
@@ -61,12 +63,12 @@ public final class HawserClient implements AutoCloseable {
             throw new IllegalArgumentException(
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
-        return open(cluster, List.of(), tls, options);
+        return open(cluster, List.of(), false, tls, options);
     }
 
-    private static HawserClient open(String cluster, List<String> seeds, Supplier<SslContext> tls,
+    private static HawserClient open(String cluster, List<String> seeds, boolean wary, Supplier<SslContext> tls,
             ClientOptions options) {
-        Shared shared = new Shared(cluster, seeds, tls, options, new Locations(), new AtomicLong());
+        Shared shared = new Shared(cluster, seeds, wary, tls, options, new Locations(), new AtomicLong());
         return new HawserClient(new Lanes(shared), "", options.timeout().toNanos(), 0);
     }
 

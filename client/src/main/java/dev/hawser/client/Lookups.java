@@ -44,13 +44,13 @@ final class Lookups {
         if (source != null) {
             topology.learn(source.get());
         }
-        if (call.request instanceof Request.Routes && call.pinned == 0) {
+        if (topology.mayAskSeeds(call)) {
             return true;
         }
         boolean due = source == null && call.startedAt - refreshedAt > ROUTINE_NANOS;
         // New routes can close a connection, which would leave an operation that is under way on it unknown.
-        if (topology.version() < 0 || (due && !call.repeatable())) {
-            await(new Request.Routes(call.request.key()), call);
+        if (!topology.trusted() || (due && !call.repeatable())) {
+            await(routesFor(call), call);
             return false;
         }
         if (due) {
@@ -66,6 +66,10 @@ final class Lookups {
             return place(call, feed.shard());
         }
         return true;
+    }
+
+    private Request routesFor(Call call) {
+        return shared.wary() ? Request.Routes.KEYLESS : new Request.Routes(call.request.key());
     }
 
     /** A node has newer routes than this lane. */
@@ -134,11 +138,11 @@ final class Lookups {
 
     private void refresh(Call cause, int node, long gapNanos) {
         long now = System.nanoTime();
-        if (!refreshing && now - refreshedAt >= gapNanos && topology.version() >= 0
+        if (!refreshing && now - refreshedAt >= gapNanos && topology.trusted()
                 && shared.options().routes() == null) {
             refreshing = true;
             refreshedAt = now;
-            Request request = new Request.Routes(cause.request.key());
+            Request request = routesFor(cause);
             ask(request, node, () -> {
                 if (topology.witnesses.disputed()) {
                     ask(request, Call.ANOTHER_WITNESS, () -> refreshing = false);

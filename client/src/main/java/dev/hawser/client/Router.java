@@ -107,12 +107,27 @@ final class Router implements Link.Observer {
         hedges.answered(call, System.nanoTime());
         if (reply instanceof Reply.Routes routes) {
             topology.hear(link.node(), routes);
+            if (!topology.trusted()) {
+                askAnotherWitness(link, call);
+                return;
+            }
         } else if (reply instanceof Reply.Located located && call.request instanceof Request.Locate locate) {
             locations.put(new Locations.Name(locate.key(), locate.tenant()), located.shards());
         } else if (call.isAppend() && call.pinned == 0) {
             topology.leads(call.shard, link.node());
         }
         answer(call, reply);
+    }
+
+    private void askAnotherWitness(Link link, Call call) {
+        call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, "no second node confirms the routes of " + link
+                + ", which may have been removed; check that the cluster is running, and the profile's seeds");
+        call.hint = Call.ANOTHER_WITNESS;
+        if (call.attempts < QUICK_ATTEMPTS) {
+            dispatch(call);
+        } else {
+            retries.pause(call);
+        }
     }
 
     private void refused(Link link, Call call, Reply.Failure failure) {

@@ -52,6 +52,12 @@ final class Topology {
         return version;
     }
 
+    /** Whether the routes are known well enough to show a key to the nodes that they name. */
+    boolean trusted() {
+        boolean loneNode = seeds.size() == 1 && nodes.size() == 1;
+        return version >= 0 && (!shared.wary() || witnesses.confirmed() || loneNode);
+    }
+
     int shardCount() {
         return members.size();
     }
@@ -156,7 +162,7 @@ final class Topology {
                 }
             }
         }
-        if (call.request instanceof Request.Routes) {
+        if (mayAskSeeds(call)) {
             for (int i = 0; i < seeds.size(); i++) {
                 link = seeds.get((call.attempts + i) % seeds.size());
                 if (link.usable()) {
@@ -168,6 +174,13 @@ final class Topology {
             call.setback = link.setback();
         }
         return null;
+    }
+
+    /** Whether the call can go to a node that the routes do not name, or before there are any. */
+    boolean mayAskSeeds(Call call) {
+        return call.pinned == 0 && (shared.wary()
+                ? Request.Routes.KEYLESS.equals(call.request)
+                : call.request instanceof Request.Routes);
     }
 
     /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */

@@ -133,6 +133,10 @@ final class MockCluster implements AutoCloseable {
         return seen.stream().filter(each -> type.isInstance(each.request())).map(Seen::node).toList();
     }
 
+    List<Integer> shownTheKey() {
+        return seen.stream().filter(each -> each.request().key().equals(KEY)).map(Seen::node).toList();
+    }
+
     synchronized List<Event> events(String stream) {
         return List.copyOf(streams.getOrDefault(stream, List.of()));
     }
@@ -140,7 +144,7 @@ final class MockCluster implements AutoCloseable {
     /** What a healthy node does. */
     synchronized Reply answer(int node, Request request) {
         Reply misrouted = new Reply.Failure(ErrorCode.MISROUTED, "not here", leader, routesVersion);
-        if (!request.key().equals(KEY)) {
+        if (!request.key().equals(KEY) && !request.equals(Request.Routes.KEYLESS)) {
             return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
         } else if (request instanceof Request.Routes) {
             return routes();

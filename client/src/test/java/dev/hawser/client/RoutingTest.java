@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.wire.WireReader;
 import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -246,11 +248,32 @@ class RoutingTest extends ClientFixture {
     }
 
     @Test
-    void twoSeedsOverruleTheOneThatGaveTheFirstRoutes() {
+    void aRetiredSeedIsNeverShownTheKeyOrBelieved() {
+        cluster.node(4).keyFloor = KeyRank.NONE_VALID;
+        Reply.Routes alone = new Reply.Routes(1000, List.of(new Reply.NodeRoute(4, cluster.node(4).address, 0)),
+                List.of(List.of(4)));
+        cluster.script = (node, request) -> node == 4 ? alone : refusal(ErrorCode.UNAVAILABLE);
+        try (HawserClient wary = HawserClient.connect(cluster.profile(1, 2, 4), PATIENT)) {
+            assertFails(ErrorCode.UNAVAILABLE, () -> wary.withTimeout(Duration.ofSeconds(2)).locate("t"));
+            assertFails(ErrorCode.UNAVAILABLE, () -> wary.withTimeout(Duration.ofMillis(300)).routes());
+            assertTrue(cluster.got(Request.Routes.class).contains(4));
+            assertEquals(List.of(), cluster.shownTheKey());
+
+            cluster.script = (node, request) -> node == 4 ? alone : null;
+            assertEquals(1, wary.append("t", "s", event("a")).version());
+            assertFalse(cluster.shownTheKey().contains(4));
+        }
+    }
+
+    @Test
+    void twoSeedsOverruleTheOneThatGaveAnOperatorTheFirstRoutes() {
         letNodeFourLie();
         MockCluster.Script lying = cluster.script;
         cluster.script = (node, request) -> node == 4 ? lying.answer(node, request) : refusal(ErrorCode.UNAVAILABLE);
-        try (HawserClient misled = HawserClient.connect(cluster.profile(1, 2, 4), PATIENT)) {
+        Profile plain = cluster.profile(1, 2, 4);
+        Profile admin = new Profile(plain.cluster(), plain.seeds(), plain.roots(), plain.certificate(), plain.key(),
+                List.of(new Profile.AuthoritySecret(new byte[1])));
+        try (HawserClient misled = HawserClient.connect(admin, PATIENT)) {
             misled.locate("t");
             assertFails(ErrorCode.BAD_REQUEST, () -> misled.call(1, "status", new byte[0]));
             cluster.script = lying;

@@ -74,9 +74,15 @@ final class FrontDoor {
         String trouble = currency.trouble();
         long version = directory.version();
         Credential credential = directory.authenticate(request.key());
+        boolean keyless = Request.Routes.KEYLESS.equals(request);
         if (trouble != null && !(request instanceof Request.Routes && credential != null && credential.admin())) {
             reply.accept(
-                    Reply.Failure.of(ErrorCode.UNAVAILABLE, credential == null ? "this node is starting" : trouble));
+                    Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                            credential == null && !keyless ? "this node is starting" : trouble));
+            return;
+        }
+        if (keyless) {
+            reply.accept(directory.routes());
             return;
         }
         if (credential == null) {

@@ -23,7 +23,7 @@ record Call(Target target, HttpHeaders headers, byte[] body, Executor loop) {
 
     String key() {
         String key = credentials(headers, "Bearer");
-        if (key == null) {
+        if (key == null || key.isEmpty()) {
             throw Problem.of(ErrorCode.UNAUTHENTICATED, "send the header Authorization: Bearer KEY");
         }
         return key;
