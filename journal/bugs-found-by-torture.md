@@ -128,7 +128,7 @@ Left at the time; the first two were [fixed later](trust-gaps.md#second-pass):
 - Seed 170108 counted one connection as `oversized` with no hostile peer. By reading, a link that is replaced while half a
   frame has arrived can be counted so. No alert uses that count.
 - The 300 moves of scenario `moves` took 26 s, against 8.2 s in the second check. Copying is now paced, and the simulator
-  shared the cores; the cause was not measured.
+  shared the cores; [pacing explains little of it](moves.md#what-pacing-costs).
 
 ## Can it fail?
 

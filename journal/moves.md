@@ -94,6 +94,20 @@ The later builds also have a faster hot path and a longer warm-up, and in each o
 help** here. We kept it for nodes that are saturated, where it has not been measured. It paces each leader's own shards, so it
 does little when 300 shards have 300 leaders.
 
+## What pacing costs
+
+`torture --scenario moves` once moved its 300 shards in 8 s, and later in 26. The pacing of new copies was the suspect.
+With a switch for it, seed 5, one run each on an overloaded machine (load average 35 to 60):
+
+| The 300 moves took | Paced | Not paced |
+|---|---|---|
+| Two nodes hear everything 2 s late, as in the scenario | 29 s | 26 s |
+| No node is late | 17 s | 12 s |
+
+So pacing costs 3 to 6 s, and the late nodes 12 to 15: each step of a move waits for its new members. Why the early run
+escaped that wait was not found. Pacing stays, since the figures under load were all taken with it; its benefit is still
+not shown.
+
 ## Removal
 
 The old figure, 3 s, was mostly the starts of two commands. `bench/Orders.java` now sends the order over open

@@ -32,17 +32,26 @@ append reaches the loop, the answers hold. A page fault in an index file now sta
 **A slip.** In the first version, asking for an old entry's hash also applied the shard's queued appends. On an overloaded
 node, which gets many late acks, that put 0.7 µs an entry back on the loop. Committed entries now skip the queue.
 
+**A second slip.** A lookup found its shard's changes by walking the whole queue under the lock, up to three times for one
+token read. That was 6% of a node's CPU at 70,000 appends a second. Each shard's queued changes are now linked, an applied
+commit is marked, and a flush takes the turn's last commits along. In a later profile, at 40,000 a second with 200-byte
+events, it was 0.6%. In that profile the writer took 13% (the kernel 5, encoding 4, memtable rows 2) and index files 4%.
+No design was found that avoids either: the largest item is the first cache miss on each entry.
+
 ## Long runs
 
 Five replicas fill their memtables at the same moment, so a majority's syncs waited behind the same merges. Index files
 are now written 8,192 rows at a time, and while the log is busy each indexed row pays for copying eight. Zeros are written
 ahead only while groups are usually small. A node now writes 5% more bytes than it keeps.
 
-That did not make a two-minute run at 30,000 a second hold the limit ([performance](../docs/performance.md)). In it, the
-disk's mean write time stayed at 0.1 to 0.4 ms in every ten seconds, merges included, and after the warm-up the
-longest pause of one node's JVM was 31 ms. The virtual machine waited 52 s in all for its host's cores. In the calm last
-quarter the p99 of each second was 8 to 16 ms. But spikes of 227 and 289 ms came within seconds of two of the three
-merges, so merges are not cleared. Pacing was not measured alone.
+In the [two-minute runs](../docs/performance.md#much-data) at 21,000 and 23,000 a second, merges raised the disk's traffic
+by a quarter for ten seconds, and no second's p99 passed 23 ms. So merges are cleared at those rates. Pacing was not
+measured alone.
+
+**Wrong guess.** We took the virtual disk to have a burst and then a steady rate. But after 18 s of `fio` it gave 385, 597
+and 1,013 MB/s in three runs. In the last two the slow spell came as the load began: the mean write took 0.7 to 1.4 ms
+instead of 0.14 for about 20 s, which is when both missed the limit. It then carried 280 to 390 MB/s with no delay. The cause
+is outside the machine, and was not found.
 
 The writer's CPU for a sync is nearly all in the kernel. With `fio`, 96 KB writes over existing blocks took 30% less
 time than into a sparse file, but preparing the blocks doubles the bytes; `O_DSYNC` and `fallocate` gained nothing.

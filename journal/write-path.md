@@ -35,8 +35,40 @@ could show.
 The zeroed segment's tail is partly this variant's own fault: it zeroes on the writer's thread. Doing it in the
 background would still write every byte twice.
 
-`io_uring` was not built. A store has one write and one sync in flight, and at full load the writer spends under 2 µs a
-run, so there is little to batch.
+## io_uring
+
+Commit `9a0a50f` submits the write and its sync as one linked pair, through `java.lang.foreign`, behind
+`-Dhawser.ioUring=true`. It was measured on whole five-node clusters under the standard load, by a build that could switch
+between the paths while running, in trials of 3 or 4 s. Times are one node's, in µs.
+
+| Rate | Path | Write and sync, p50 | p99 | Append p50 / p99, ms | CPU µs an append, all nodes |
+|---|---|---|---|---|---|
+| 2,000/s | **Write, then sync** | 356; 387 | 890; 1,052 | 1.8 / 3.8 | 3,159 |
+| | `io_uring` | 457; 497; 587 | 1,143; 1,243; 1,468 | 2.1 / 4.2 | 3,332 |
+| | `O_DSYNC` | 387 | 1,052 | | |
+| 50,000/s | **Write, then sync** | 968; 1,351 | 2,420; 5,124 | 9.4 / 20 | 315 |
+| | `io_uring` | 1,596; 1,596 | 5,124; 6,579 | 14 / 30 | 332 |
+
+The last two columns are from one pair of neighbouring trials. At 50,000/s the host withheld 0.2 to 2 cores, and the
+times follow that too. `io_uring` was never quicker, and was removed. It saves two system calls, but the kernel gives a
+sync to a worker thread, which adds two wake-ups; and with one write in flight there is nothing to batch.
+
+## The log's part of an append at 2,000/s
+
+In the trial above with a p50 of 1.8 ms, the loop saw a flush become durable after 0.64 ms. The medians of its parts:
+
+| Part | µs |
+|---|---|
+| Until the writer starts | 86 |
+| Encoding and indexing | 13 |
+| The write | 155 |
+| The sync | about 200 |
+| The rest: waiting behind the group before, and waking the loop | about 180 |
+
+A leader's own flush overlaps its followers', so the log is about a third of an append, and a free one would still miss the
+target of 1 ms. Five nodes write and flush at the same moment on a disk with one queue; a lone `fio` writer took 170 µs
+for both. The disk has no forced unit access, so `O_DSYNC` is the same two requests. Writing on the loop would save both
+hand-offs, but a hung disk would then stop the loop; it was not built.
 
 ## Wrong guesses
 
@@ -50,7 +82,7 @@ run, so there is little to batch.
 - Each group is padded to a block and synced before the next is written. A torn write can then touch only the last
   group, and always leaves a sector of zeros, which is how recovery tells it from rot.
 - Direct writes leave nothing in the operating system's cache, so the write buffer is also the cache of recent entries.
-  Older reads are random. Reading 128 KiB around the second record asked for in a window raised cold reads of 300 shards
+  Older reads are random. Reading 128 KiB around the second record asked for in a window ([now the second miss](bulk-reads.md#what-it-costs-the-appends)) raised cold reads of 300 shards
   from 16 to 38 MB/s, and of all 4,096 from 118 to 192 MB/s. It did not help 10 shards (14, then 11 MB/s), and one
   warm run fell from 247 to 180 MB/s.
 - The first plan for repair and for giving space back was to append the records again. That puts a shard's runs out of
