@@ -12,6 +12,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Bugs found by torture](bugs-found-by-torture.md)
 - [Getting data out in bulk](bulk-reads.md)
+- [Reading ahead for every reader](reading-ahead.md)
 - [Client routing and retries](client-routing-and-retries.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
 - [Elections under overload](election-storms.md)

@@ -20,8 +20,8 @@ token used to run on the threads of short reads, and now go to the bulk pool.
 
 **First design for feeds and exports:** more pages in flight, from all replicas, and hashing on all cores. It gained
 nothing from cold data. A tenant's shards lie mixed in the log, so each of the five nodes read all of it: 2.1 GB from the
-disk for 0.4 GB of events. **Second:** a reader keeps to one replica. The feed is still short of the target; from warm
-data, its client's one network thread is busy three quarters of the time.
+disk for 0.4 GB of events. **Second:** a reader keeps to one replica. The feed stayed short of the target until it
+was [read ahead](reading-ahead.md).
 
 ## Verifying a folder
 

@@ -27,14 +27,14 @@ small page, hold the turn far too long, so the cursor counts pages.
 **JSON.** A payload's JSON flag is only its writer's claim, so each event is checked each time that it is served. That
 ran on a network thread. Large pages are now encoded on other threads, several events at once. We also wrote a validator
 of our own (`e9c4ff2`, `488ea77`). On 2 KB invoices it took 2.8 µs, where Jackson and the UTF-8 check take 5.0 (best of
-25 rounds, a busy machine). That did not justify a second JSON parser, so it is gone. The tables here and in the manual
-were measured with it.
+25 rounds, a busy machine). That did not justify a second JSON parser, so it is gone. The table here
+was measured with it.
 
 **Scans.** Versions have no gaps, so the client's `scan` asks for eight ranges at once.
 
-**What is still slow.** A page over HTTP is one round: at the node, 1 MB took about 7.5 ms to its first byte and 1 ms to
+**What was still slow**, until [reading ahead](reading-ahead.md). A page over HTTP was one round: at the node, 1 MB took about 7.5 ms to its first byte and 1 ms to
 send (`curl`, a busy machine, before the parallel encoding). In a profile of an event stream, reading and hashing entries
-and encoding them took about half each. One caller who waits for each page therefore stays below 200 MB/s. The command
+and encoding them took about half each. One caller who waits for each page therefore stayed below 200 MB/s. The command
 pays 0.4 s to start, and its compilers then use more CPU than its work does: 55% of the samples of a 300 MB read.
 
 ## HTTP under load
@@ -67,3 +67,10 @@ A second design gave HTTP threads of its own, which nap for 0.5 ms under load so
 359 and 345, for a p50 of 3.4 and 3.2 ms against 1.9 and 1.7. A tenth of the CPU would not reach the aim, and nearly
 doubled the median, so it was removed too. Not tried: telling HTTP callers each stream's leader, and HTTP/2, which would
 let requests share packets.
+
+A later count, at `b1e389a` and 33,333/s, found the same: the clients' sockets took 245 of 576 µs, no thread of a node was
+over half busy, and the machine was three quarters busy. In a profile on a busy machine at 8,000/s, waiting for and making
+system calls took a third of the socket threads' time, the engine's front door a sixth, TLS a tenth, and parsing the path,
+parsing the body and encoding a page under 6% each. We removed two streams from the path and the page, and did not measure that alone.
+With 15 to 20 s of warm-up and the rest of the node cheaper, 26,000/s held the limit in one run of two; the machine waited
+48 s for its host in the first, and 127 s in the second.

@@ -50,7 +50,7 @@ young generation, because pages in flight were being promoted (0.9 s of pauses i
 
 The goal was 200 MB/s, and whole runs on this crowded machine fall short of it. It was not measured on a quiet one.
 
-The Java client's and HTTP's feeds still fetch one page of a shard at a time.
+Java's and HTTP's feeds [came to do the same](reading-ahead.md).
 
 ## Open when the trial ended
 
@@ -60,3 +60,20 @@ The Java client's and HTTP's feeds still fetch one page of a shard at a time.
   shard 0 was told that "shard 63 waits for node 6". The advice was right.
 - A healthy cluster shows hundreds of rejected frames after a move. They are harmless, and look alarming.
 - `cluster up` accepts a folder that holds other files.
+
+## A second trial
+
+Another model, new to the code, repeated the main path at `d55cd6f` with about 150 commands and requests, most of them
+mistakes. It got no wrong answer, and the manual was right wherever it followed it.
+
+| Found | Now |
+|---|---|
+| JSON in UTF-16, as PowerShell writes it, was stored as bytes, for good. | It is refused, as is JSON in a legacy code page. |
+| `tenant create "acme "` made a second tenant, which cannot be deleted, and `--from` kept a spreadsheet's quotation marks. | The first is refused, and the marks are taken off. |
+| A token with a blank or a carriage return around it was "not a committed entry". | The command trims tokens and cursors. |
+| A number that was too large was "not a whole number", and three flags shared one message. | Each names its flag and its fault. |
+| `hawser reed` suggested `credential`. | A suggestion must share the first letter; otherwise the commands are listed. |
+| `receipt --out no/r` said that `no/r` does not exist. | It names the missing folder. |
+
+Left as they are: `receipt --out` overwrites a file, where `export` refuses to, and a position takes any text that looks
+like a cursor.
