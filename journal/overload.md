@@ -53,4 +53,16 @@ load, onto pages that the virtual machine had never touched.
 |---|---|---|
 | As it was (`7b28b84`) | 962 ms | |
 | Touch pages when the heap takes them (`c2895c8`) | 27 ms | In other runs the heap grew inside a pause, which took 80 to 270 ms and spoilt their tails. |
-| Also never shrink it, and grow it only when it is full (`c6ddedc`) | see [performance](../docs/performance.md#faults-and-overload) | Chosen. |
+| Also never shrink it, and grow it only when it is full (`c6ddedc`) | 26 ms | Chosen. |
+
+## Afterwards
+
+The cluster should be normal 5 s after an overload. It was in one run of three. A probe beside it synced 4 KB every 4 ms.
+
+| Commit | The p99 of each second afterwards, ms | The machine |
+|---|---|---|
+| `7b28b84` | 187, 59, 12, 11, 12, 12 | The probe's p90 stayed at 2 to 4 ms. |
+| `9c20780` | 299, 47, 37, 30, 45, 92, 10 | After about 12 GB the disk fell to 440 MB/s, and the probe's p90 rose from 3 to 51 ms. |
+| `e6f81a0` | 44, 48, 120, 39, 49, 72, 55, 46, 19 | Its cores waited 154 s for the host in 81 s. |
+
+So in both misses the machine had become slower. The probe covered only the first two of those seconds, and neither cause is proved.

@@ -20,6 +20,20 @@ was never handed the shard. A slow node now hands over in the ordinary way, afte
 **After** (`7720222`). The p99 of each second from the first stop was 73, 70, 69, 70, 66, 60, 40, 12, 14 and 11 ms. So it
 takes about seven seconds, of which the rationing of 820 hand-overs accounts for at least 2.5.
 
+A node that lags now hands over eight times as fast. At `9c20780` the p99 of each second was 67, 334, 299, 28 and then 11 to
+13 ms: four seconds, but with a higher peak. The load generator paused for 269 ms in that run, so we do not know how much of the peak
+is the burst of elections.
+
+## A slow follower
+
+The limit is still missed beside a follower that is stopped half of the time, and no run has shown that follower to be the cause.
+
+| Commit | The p99 of each second, ms | Also in that run |
+|---|---|---|
+| `7b28b84` | 23, 30, 13, 13, 35, 16, 14, 19, 13, 15 | A young cluster: each node paused for 20 to 24 ms to collect. |
+| `9c20780` | 12, 15, 123, 12, 11, 12, 11, 16, 13, 11 | An older one, with pauses of 8 to 13 ms. The load generator paused once, for 105 ms. |
+| `e6f81a0` | 1,024 falling to 97; 11% refused | The cores waited 147 s for their host in those ten seconds. |
+
 ## Reads
 
 A fifth of reads would still go to the slow node. The client now draws a second replica when the first has reads waiting.
@@ -48,3 +62,6 @@ The simulator's script had checked only that other leaders were elected. A full 
 We had planned to ignore a peer for a while after many bad signatures. A holder of the key can as well sign its
 forgeries, and they are then refused for reasons that honest nodes also give after an election, so a ration could not
 tell them apart. Either kind cost [under a tenth more CPU](../docs/performance.md#faults-and-overload), so nothing was built.
+
+`forgeries` and `garbage` now overload the cluster with and without the attacker, so that what it serves shows the capacity
+lost. They have run only at a small size, and there is no such figure yet.
