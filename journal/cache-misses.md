@@ -65,6 +65,8 @@ Walking the objects by depth took about a hundred instructions and several branc
 had only two or three replicas in flight. A list takes about six instructions for each miss. Reading ahead is still 31% of
 the loop, and the store's queue 6%. The older nodes had been restarted and the newer had not, which may bias these figures.
 A comparison of whole clusters was void: the machine waited 150 to 480 s for its host in each one-minute run.
+With this and the flag below, 60,000 a second held the limit in six runs of six, where it had held in none. Those runs also
+had a new cluster each and memory touched beforehand, so the shares of the gain are not known.
 
 Flags, each on one or two nodes of a cluster at 30,000 a second, in µs of the whole node for an entry:
 
