@@ -28,9 +28,14 @@ class RoutingTest extends ClientFixture {
                 .mapToObj(i -> client.appendAsync("t", "s", event("e" + i))).toList();
         appends.forEach(CompletableFuture::join);
         assertEquals(500, cluster.events("s").size());
-        assertEquals(1, Collections.frequency(cluster.got(Request.Locate.class), 2));
-        assertEquals(1, cluster.node(2).connections.get());
-        assertEquals(0, cluster.node(4).connections.get());
+        assertEquals(1, cluster.got(Request.Locate.class).size());
+        List<Integer> witnesses = cluster.got(Request.Routes.class);
+        assertEquals(2, witnesses.size());
+        assertEquals(2, witnesses.get(0));
+        for (int node = 1; node <= 4; node++) {
+            boolean needed = node == cluster.leader || witnesses.contains(node);
+            assertEquals(needed ? 1 : 0, cluster.node(node).connections.get());
+        }
     }
 
     @Test
