@@ -88,7 +88,7 @@ Own windows did no better than the kernel's on this scattered feed. They stay be
 showed to hurt, and the old windows were never fetched again after an eviction. A cold scan of one long stream beside
 appends was not measured.
 
-**The 61 ms was not reproduced on a calm host,** and the published run, which misses, again had over two cores withheld. It and
+**The 61 ms was not reproduced on a calm host,** and the run of `b5b7d79`, which misses, again had over two cores withheld. It and
 the first trial were also the first cold reads on a new virtual machine, whose memory is slow at first touch, which may matter. Bulk reads
 are bounded in size and number, but nothing slows them when commits slow down.
 

@@ -26,7 +26,8 @@ is the burst of elections.
 
 ## A slow follower
 
-The limit is still missed beside a follower that is stopped half of the time, and no run has shown that follower to be the cause.
+Three runs missed the limit beside a follower that is stopped half of the time, and none showed that follower to be the cause.
+[A fourth](../docs/performance.md#faults-and-overload) held it.
 
 | Commit | The p99 of each second, ms | Also in that run |
 |---|---|---|
