@@ -32,6 +32,7 @@ class RoutingTest extends ClientFixture {
         List<Integer> witnesses = cluster.got(Request.Routes.class);
         assertEquals(2, witnesses.size());
         assertEquals(2, witnesses.get(0));
+        assertNotEquals(2, witnesses.get(1));
         for (int node = 1; node <= 4; node++) {
             boolean needed = node == cluster.leader || witnesses.contains(node);
             assertEquals(needed ? 1 : 0, cluster.node(node).connections.get());
