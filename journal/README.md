@@ -19,6 +19,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Timing every feature, and what HTTP costs](features.md)
 - [Feeds are pulled, a shard's page at a time](feeds.md)
 - [The first working version](first-working-version.md)
+- [What hostile traffic costs](hostile-traffic.md)
 - [What holds the indexes](index-store.md)
 - [Each seal carries its key's enrolment](keys-carry-their-enrolment.md)
 - [Links and lanes](links-and-lanes.md)

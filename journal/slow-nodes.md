@@ -57,12 +57,3 @@ The first run under load had a stall of 219 ms and 21,635 appends refused as `ov
 queue of writes was full, so it read no more frames, never learnt who led, and gave an answer that clients do not retry.
 The simulator's script had checked only that other leaders were elected. A full node whose disk has stopped now answers
 `unavailable`, and the next run refused nothing.
-
-## Forged frames are not rationed
-
-We had planned to ignore a peer for a while after many bad signatures. A holder of the key can as well sign its
-forgeries, and they are then refused for reasons that honest nodes also give after an election, so a ration could not
-tell them apart. Either kind cost [under a tenth more CPU](../docs/performance.md#faults-and-overload), so nothing was built.
-
-`forgeries` and `garbage` now overload the cluster with and without the attacker, so that what it serves shows the capacity
-lost. They have run only at a small size, and there is no such figure yet.
