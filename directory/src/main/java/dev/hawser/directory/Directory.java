@@ -79,7 +79,7 @@ public final class Directory implements Membership {
             position = entry.position();
         }
         Set<Integer> changed = topology().shardsChangedSince(before);
-        changed.forEach(shard -> changedAt.set(shard + 1, version()));
+        changed.forEach(shard -> changedAt.set(Shards.ordinal(shard), version()));
         return new Applied(null, true, changed);
     }
 
@@ -244,7 +244,7 @@ public final class Directory implements Membership {
 
     @Override
     public long changedAt(int shard) {
-        return changedAt.get(shard + 1);
+        return changedAt.get(Shards.ordinal(shard));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.directory;
 
+import dev.hawser.protocol.Shards;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,11 +52,11 @@ final class Layout {
     }
 
     List<Integer> voters(int shard) {
-        return voters.get(shard + 1);
+        return voters.get(Shards.ordinal(shard));
     }
 
     double weight(int shard) {
-        return weights[shard + 1];
+        return weights[Shards.ordinal(shard)];
     }
 
     double load(int node) {
@@ -72,7 +73,7 @@ final class Layout {
 
     void set(int shard, List<Integer> members) {
         count(shard, -1);
-        voters.set(shard + 1, List.copyOf(members));
+        voters.set(Shards.ordinal(shard), List.copyOf(members));
         count(shard, 1);
     }
 

@@ -36,7 +36,7 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
     }
 
     public Placement placement(int shard) {
-        return placements.get(shard + 1);
+        return placements.get(Shards.ordinal(shard));
     }
 
     public boolean hasNode(int id) {

@@ -3,6 +3,7 @@ package dev.hawser.directory;
 import static dev.hawser.directory.OrderRefusedException.require;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ final class TopologyEdit {
     void place(Change.Place change) {
         int shard = change.shard();
         require(base.hasShard(shard), () -> "there is no shard " + shard);
-        Placement placement = placements.get(shard + 1);
+        Placement placement = placements.get(Shards.ordinal(shard));
         require(placement.ordered() == change.replaces(),
                 () -> "shard " + shard + " was given other members meanwhile; run the command again");
         List<Integer> voters = change.voters();
@@ -129,11 +130,12 @@ final class TopologyEdit {
     }
 
     void settle(int shard, int generation) {
-        placements.set(shard + 1, new Placement(placements.get(shard + 1).generations(), generation));
+        placements.set(Shards.ordinal(shard),
+                new Placement(placements.get(Shards.ordinal(shard)).generations(), generation));
     }
 
     private void order(Change.Place change) {
-        int at = change.shard() + 1;
+        int at = Shards.ordinal(change.shard());
         placements.set(at, placements.get(at).withGeneration(change.voters(), index));
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param echo the {@code sentAt} of the last pulse heard from the receiver, plus the time since; or 0
  * @param hearsYou false when the link works in one direction only
  * @param directoryHops the sender's distance from the directory's leader
- * @param led the shards that the sender leads, each at its number plus one
+ * @param led the shards that the sender leads, by ordinal
  */
 record Pulse(long boot, boolean healthy, boolean congested, boolean lagging, long delay, long lateness,
         boolean hearsYou, long sentAt, long echo, long directoryVersion, int directoryHops, BitSet led) {

@@ -5,6 +5,7 @@ import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Position;
@@ -216,7 +217,7 @@ final class ReplicaHost implements Host, Peers {
     @Override
     public boolean leads(int node, int shard) {
         Pulse pulse = liveness.of(node);
-        return pulse != null && pulse.led().get(shard + 1);
+        return pulse != null && pulse.led().get(Shards.ordinal(shard));
     }
 
     @Override

@@ -11,11 +11,20 @@ public final class Shards {
 
     private Shards() {}
 
+    /** A shard's place among all shards, the directory first. Tables and bit sets are indexed by it. */
+    public static int ordinal(int shard) {
+        return shard - DIRECTORY;
+    }
+
+    public static int ofOrdinal(int ordinal) {
+        return ordinal + DIRECTORY;
+    }
+
     public static WireWriter write(int shard, WireWriter out) {
-        return out.number(shard + 1L);
+        return out.number(ordinal(shard));
     }
 
     public static int read(WireReader in) {
-        return in.smallNumber() - 1;
+        return ofOrdinal(in.smallNumber());
     }
 }

@@ -68,12 +68,12 @@ final class Catalog {
     @Nullable
     Replica replica(int shard) {
         AtomicReferenceArray<@Nullable Replica> all = replicas;
-        return shard + 1 < all.length() ? all.get(shard + 1) : null;
+        return Shards.ordinal(shard) < all.length() ? all.get(Shards.ordinal(shard)) : null;
     }
 
     Collection<Replica> replicas() {
         List<Replica> present = new ArrayList<>();
-        for (int shard = Shards.DIRECTORY; shard + 1 < replicas.length(); shard++) {
+        for (int shard = Shards.DIRECTORY; Shards.ordinal(shard) < replicas.length(); shard++) {
             Replica replica = replica(shard);
             if (replica != null) {
                 present.add(replica);
@@ -83,13 +83,13 @@ final class Catalog {
     }
 
     private void put(int shard, @Nullable Replica replica) {
-        if (shard + 1 >= replicas.length()) {
+        if (Shards.ordinal(shard) >= replicas.length()) {
             AtomicReferenceArray<@Nullable Replica> larger = new AtomicReferenceArray<>(
-                    Integer.highestOneBit(shard + 1) * 2);
-            replicas().forEach(each -> larger.set(each.shard + 1, each));
+                    Integer.highestOneBit(Shards.ordinal(shard)) * 2);
+            replicas().forEach(each -> larger.set(Shards.ordinal(each.shard), each));
             replicas = larger;
         }
-        replicas.set(shard + 1, replica);
+        replicas.set(Shards.ordinal(shard), replica);
     }
 
     Replica findOrCreate(int shard) {

@@ -2,6 +2,7 @@ package dev.hawser.node.admin;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Topology;
+import dev.hawser.protocol.Shards;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,7 @@ public final class ClusterStatus {
     }
 
     public ShardStatus shard(int id) {
-        return shards.get(id + 1);
+        return shards.get(Shards.ordinal(id));
     }
 
     /** Tenants' shards, by id. */

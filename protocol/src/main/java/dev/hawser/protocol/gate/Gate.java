@@ -1,6 +1,7 @@
 package dev.hawser.protocol.gate;
 
 import dev.hawser.api.Limits;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Batch;
@@ -33,12 +34,12 @@ public final class Gate {
     /** Shards that this node and one peer were both found to host, at one version of the directory. */
     private record Shared(long version, boolean[] shards) {
         boolean contains(int shard) {
-            return shard + 1 < shards.length && shards[shard + 1];
+            return Shards.ordinal(shard) < shards.length && shards[Shards.ordinal(shard)];
         }
 
         void add(int shard) {
-            if (shard + 1 < shards.length) {
-                shards[shard + 1] = true;
+            if (Shards.ordinal(shard) < shards.length) {
+                shards[Shards.ordinal(shard)] = true;
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.hawser.sim.check;
 
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.Replica;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
@@ -50,7 +51,7 @@ final class OldDisks extends Check {
     }
 
     private void requireCaughtUp(Boot boot, int shard, String does) {
-        int needed = Objects.requireNonNull(pasts.get(boot)).commits[shard + 1];
+        int needed = Objects.requireNonNull(pasts.get(boot)).commits[Shards.ordinal(shard)];
         require(boot.store().shadow(shard).committed >= needed,
                 () -> boot + " " + does + " shard " + shard + " before it has caught up through " + needed);
     }

@@ -2,6 +2,7 @@ package dev.hawser.sim.world;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
 import org.jspecify.annotations.Nullable;
 
 /** One request to one node. */
@@ -21,7 +22,7 @@ public final class Call {
     }
 
     public long committedBefore(int shard) {
-        return commits[shard + 1];
+        return commits[Shards.ordinal(shard)];
     }
 
     /** Null until there is one. */

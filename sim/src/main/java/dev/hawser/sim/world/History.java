@@ -5,6 +5,7 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Genesis;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Batch;
@@ -75,7 +76,7 @@ public final class History {
     }
 
     public List<Fact> log(int shard) {
-        return logs.get(shard + 1);
+        return logs.get(Shards.ordinal(shard));
     }
 
     /** The newest committed roster. */
