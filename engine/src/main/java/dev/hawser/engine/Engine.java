@@ -10,10 +10,8 @@ import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Vouch;
-import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Engine {
     private static final long SECOND_NANOS = 1_000_000_000;
-    private static final long WAIT_FOR_ROOM_NANOS = 1_000_000;
 
     static {
         RareCases.initialise();
@@ -38,7 +35,6 @@ public final class Engine {
     private final Liveness liveness;
     private final Flusher flusher;
     private final Pacer pacer;
-    private final CatchUp catchUp;
     private final ShardSet shards;
     private final FrontDoor door;
     private final DirectorySync sync;
@@ -46,14 +42,12 @@ public final class Engine {
     private final Lookout lookout;
     private final Inbound inbound;
     private final Vouching vouching;
+    private final Reporter reporter;
+    private final Turns turns;
 
     private volatile boolean founded;
 
-    private long tickAt;
     private long secondAt;
-    private long gatherUntil;
-    private boolean awaitingSync;
-    private long speakBy;
 
     /**
      * Recovers from the store.
@@ -70,7 +64,7 @@ public final class Engine {
         flusher = new Flusher(loop, signer);
         pacer = new Pacer(settings, loop.now());
         Repairs repairs = new Repairs(loop, flusher);
-        catchUp = new CatchUp(loop, flusher, repairs);
+        CatchUp catchUp = new CatchUp(loop, flusher, repairs);
         shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp, pacer), repairs);
         door = new FrontDoor(loop, shards);
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
@@ -78,9 +72,9 @@ public final class Engine {
         lookout = new Lookout(loop, flusher, liveness, desk);
         inbound = new Inbound(shards, proofs, catchUp, sync, desk);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        tickAt = loop.now();
+        reporter = new Reporter(loop, liveness, door, lookout);
+        turns = new Turns(loop, flusher, pacer, catchUp, liveness, this::tick);
         secondAt = loop.now();
-        gatherUntil = loop.now();
         sync.replay();
         shards.start(boot, firstBoot, desk);
         flusher.afterSync(() -> founded = true);
@@ -89,75 +83,16 @@ public final class Engine {
 
     /** Does one turn's work, and returns the nanoseconds until the next is due, unless a wake comes first. */
     public long step() {
-        loop.startTurn();
-        if (loop.store.health() == Store.Health.FAILED) {
-            return SECOND_NANOS;
-        }
-        boolean gathering = gatherUntil - loop.now() > 0;
-        if (gathering && !loop.settings.frugal()) {
-            return gatherUntil - loop.now();
-        }
-        try {
-            return gathering ? betweenFlushes() : turn();
-        } catch (DamagedException index) {
-            // The store has failed, so nothing more happens here until a restart rebuilds its index.
-            loop.alarm(loop.store.trouble());
-            return 0;
-        }
+        return turns.step();
     }
 
-    private void takeArrivals() {
-        loop.runDeferred();
-        loop.runPosted();
-        // Last, so that the replicas are still in the cache when they ack, and a sync that has just ended counts.
-        flusher.completeSyncs();
-        loop.runDeferred();
-    }
-
-    /** Commits and answers as acks arrive, and speaks once the turn's sync has ended or is clearly slow. */
-    private long betweenFlushes() {
-        takeArrivals();
-        if (awaitingSync && (!flusher.syncing() || loop.now() - speakBy >= 0)) {
-            awaitingSync = false;
-            flusher.speak();
-            loop.runDeferred();
-        }
-        return Math.max(0, (awaitingSync ? speakBy : gatherUntil) - loop.platform.nanos());
-    }
-
-    private long turn() {
-        takeArrivals();
-        if (liveness.takeNews() || loop.now() - tickAt >= 0) {
-            tick();
-        }
-        boolean waitingForRoom = catchUp.pump(liveness, pacer.load() < 0.5);
-        loop.runDeferred();
-        long gather = pacer.gatherNanos();
-        // A node that has not spoken since its last turn is late already.
-        awaitingSync = loop.settings.frugal() && gather > 0 && !awaitingSync;
-        if (!awaitingSync) {
-            flusher.speak();
-        }
-        flusher.startSync();
-        loop.runDeferred();
-        gatherUntil = loop.now() + gather;
-        boolean more = loop.rest(gather > 0) || flusher.hasWork();
-        if (awaitingSync) {
-            speakBy = loop.now() + gather * 3 / 4;
-            return betweenFlushes();
-        }
-        long next = gather > 0 || more ? gatherUntil : waitingForRoom ? loop.now() + WAIT_FOR_ROOM_NANOS : tickAt;
-        return Math.max(0, next - loop.platform.nanos());
-    }
-
-    private void tick() {
+    private boolean tick(long late) {
         long failure = loop.settings.failureNanos();
         boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
-        long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - gatherUntil), 0, failure);
         liveness.look(healthy, queueing, flusher.syncWaitNanos(), late, shards);
-        boolean restless = shards.tick();
-        tickAt = loop.now() + failure / (restless ? 60 : 12);
+        shards.waits.tick();
+        boolean restless = shards.timers.tick();
         loop.runDeferred();
         door.tick(flusher.diskStillNanos() > failure / 6);
         sync.tick();
@@ -166,11 +101,13 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
-            shards.eachSecond();
+            shards.fairQueue.eachSecond();
+            shards.repairs.eachSecond();
             desk.eachSecond();
             lookout.eachSecond();
             vouching.eachSecond();
         }
+        return restless;
     }
 
     private void directoryAdvanced(Set<Integer> changedShards) {
@@ -233,18 +170,7 @@ public final class Engine {
     }
 
     public CompletableFuture<NodeReport> report() {
-        return onLoop(() -> {
-            List<NodeReport.ReplicaReport> replicas = shards.all().stream().map(HostedShard::report)
-                    .sorted(Comparator.comparingInt(NodeReport.ReplicaReport::shard)).toList();
-            boolean ready = door.isCurrent() && shards.all().stream().allMatch(HostedShard::isSureOrJoining);
-            List<NodeReport.Rejected> rejected = loop.counters.rejections().snapshot().entrySet().stream()
-                    .map(each -> new NodeReport.Rejected(each.getKey().sender(), each.getKey().reason(),
-                            each.getValue()))
-                    .toList();
-            return new NodeReport(loop.self(), boot, signer().enrolment().rank(), loop.directory.version(), ready,
-                    lookout.unreachable(), loop.store.trouble(), replicas, rejected, loop.alarms(),
-                    loop.counters.get(Counters.Kind.ELECTIONS_WON));
-        });
+        return onLoop(() -> reporter.report(boot, signer().enrolment().rank()));
     }
 
     /** A replica, for reading its state on the thread that calls {@link #step()}, as the simulator's checkers do. */

@@ -2,7 +2,6 @@ package dev.hawser.engine;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.consensus.Chain;
 import dev.hawser.consensus.Observer;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Reports;
@@ -12,10 +11,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.storage.DamagedException;
-import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -33,9 +29,10 @@ final class HostedShard implements Observer {
     final int id;
     final Replica replica;
     final Appends appends;
+    /** The commit at which this replica started. */
+    final long firstCommit;
     private final ShardSet set;
     private final Loop loop;
-    private final long firstCommit;
     /** Null while there are none, which spares most commits a cache miss. */
     private @Nullable List<CommitWait> commitWaits;
     private final Runnable afterCommit = this::afterCommit;
@@ -160,7 +157,7 @@ final class HostedShard implements Observer {
             if (answering) {
                 set.becameSure();
             }
-            set.stir(id);
+            set.timers.stir(id);
             loop.later(appends::onChange);
         }
     }
@@ -194,43 +191,7 @@ final class HostedShard implements Observer {
 
     @Override
     public void equivocated(Run run, long index) {
-        loop.<@Nullable Run>offload(() -> storedRun(index), held -> loop.alarm("node " + run.seal().node()
-                + " signed two entries for shard " + id + ", term " + run.first().term() + ", index " + index
-                + "; run `hawser keys revoke` for it. Evidence: " + evidence(run) + " " + evidence(held)));
-    }
-
-    /**
-     * No peer has a copy of a damaged entry. If it is uncommitted, a leader can neither send it nor commit past it,
-     * and its longer log would win every election.
-     */
-    void giveUpOn(long damaged) {
-        Chain chain = replica.chain();
-        if (replica.leads() && damaged > committed && damaged <= chain.last().index()) {
-            long before = chain.beforeRunOf(damaged);
-            loop.<@Nullable Run>offload(() -> storedRun(before), kept -> {
-                if (!dropped && replica.leads() && (kept == null ? before == 0 : chain.holds(kept.last().position()))) {
-                    replica.loseEntriesAfter(before, kept == null ? null : kept.tip());
-                }
-            });
-        }
-    }
-
-    private @Nullable Run storedRun(long index) {
-        try {
-            return loop.store.run(id, index);
-        } catch (DamagedException e) {
-            return null;
-        }
-    }
-
-    /** A run's headers and seal prove what was signed, and show none of a tenant's data. */
-    private static String evidence(@Nullable Run run) {
-        if (run == null) {
-            return "(unreadable)";
-        }
-        WireWriter out = new WireWriter().list(run.entries(), (entry, to) -> entry.header().write(to));
-        run.seal().write(out);
-        return Base64.getEncoder().encodeToString(out.toBytes());
+        Equivocation.report(loop, run, index);
     }
 
     @Override
@@ -270,17 +231,5 @@ final class HostedShard implements Observer {
         } else {
             gather.run();
         }
-    }
-
-    boolean isSureOrJoining() {
-        List<Integer> voters = loop.directory.voters(id, loop.directory.settledGeneration(id));
-        return replica.voice().standing() == Standing.SURE || voters == null || !voters.contains(loop.self());
-    }
-
-    NodeReport.ReplicaReport report() {
-        Chain chain = replica.chain();
-        return new NodeReport.ReplicaReport(id, replica.isLed() ? replica.leader() : 0, replica.term(),
-                replica.voice().standing(), replica.takesProposals(), chain.committedRoster(), chain.committed(),
-                chain.last().index(), committed - firstCommit, Diagnosis.of(replica, set.liveness));
     }
 }

@@ -126,7 +126,7 @@ public final class Liveness {
         viewedAt = now;
         @Nullable
         Pulse[] next = new Pulse[loop.directory.topology().nodes().size() + 1];
-        int hops = led.get(Shards.DIRECTORY + 1) ? 0 : Pulse.UNREACHABLE_HOPS;
+        int hops = led.get(Shards.ordinal(Shards.DIRECTORY)) ? 0 : Pulse.UNREACHABLE_HOPS;
         for (Map.Entry<Integer, Heard> entry : heard.entrySet()) {
             int node = entry.getKey();
             Pulse pulse = entry.getValue().pulse;
@@ -145,11 +145,11 @@ public final class Liveness {
             if (was != null && is != null && !was.led().equals(is.led())) {
                 BitSet gainedOrLost = (BitSet) was.led().clone();
                 gainedOrLost.xor(is.led());
-                gainedOrLost.stream().forEach(bit -> shards.stir(bit - 1));
+                gainedOrLost.stream().forEach(bit -> shards.timers.stir(Shards.ofOrdinal(bit)));
             }
         }
         if (changed) {
-            shards.stirAll();
+            shards.timers.stirAll();
         }
         view = next;
         if (queueing || lag.delay() > loop.settings.failureNanos()) {

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,7 @@ final class Loop {
     final Directory directory;
     final Store store;
     final Counters counters = new Counters();
-    /** The replicas held here, each one place after its shard's id. {@link ShardSet} keeps it. */
-    final AtomicReferenceArray<@Nullable HostedShard> hosted;
+    final ShardTable hosted;
     final Prefetch prefetch;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -39,7 +37,7 @@ final class Loop {
         this.platform = platform;
         this.directory = directory;
         this.store = store;
-        hosted = new AtomicReferenceArray<>(directory.shardCount() + 1);
+        hosted = new ShardTable(directory.shardCount());
         prefetch = new Prefetch(hosted);
         now = platform.nanos();
     }

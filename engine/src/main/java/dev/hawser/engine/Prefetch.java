@@ -1,9 +1,7 @@
 package dev.hawser.engine;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads what a batch of work will need into the processor's cache, and changes nothing. With thousands of replicas
@@ -14,19 +12,18 @@ final class Prefetch {
     /** How many replicas to load at once. Many more would be out of the cache again before their turn came. */
     static final int WINDOW = 32;
 
-    private final AtomicReferenceArray<@Nullable HostedShard> byId;
+    private final ShardTable hosted;
     private final int[] wanted = new int[2 * WINDOW];
     private int count;
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    /** {@code byId} has each shard one place after its id. */
-    Prefetch(AtomicReferenceArray<@Nullable HostedShard> byId) {
-        this.byId = byId;
+    Prefetch(ShardTable hosted) {
+        this.hosted = hosted;
     }
 
-    /** Does {@code count} pieces of work in order, each on a replica that has just been loaded. */
+    /** Does the pieces of work in order, each on a replica that has just been loaded. */
     void forEach(int pieces, IntUnaryOperator shardOf, IntConsumer work) {
         for (int from = 0; from < pieces; from += WINDOW) {
             int to = Math.min(pieces, from + WINDOW);
@@ -41,7 +38,7 @@ final class Prefetch {
     }
 
     void want(int shard) {
-        wanted[count++] = shard + 1;
+        wanted[count++] = shard;
         if (count == wanted.length) {
             load();
         }
@@ -51,18 +48,18 @@ final class Prefetch {
     void load() {
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += byId.getPlain(wanted[i]) == null ? 0 : 1;
+            read += hosted.peek(wanted[i]) == null ? 0 : 1;
         }
         for (int i = 0; i < count; i++) {
-            HostedShard shard = byId.getPlain(wanted[i]);
+            HostedShard shard = hosted.peek(wanted[i]);
             read += shard == null ? 0 : shard.committed();
         }
         for (int i = 0; i < count; i++) {
-            HostedShard shard = byId.getPlain(wanted[i]);
+            HostedShard shard = hosted.peek(wanted[i]);
             read += shard == null ? 0 : shard.parts().length;
         }
         for (int i = 0; i < count; i++) {
-            HostedShard shard = byId.getPlain(wanted[i]);
+            HostedShard shard = hosted.peek(wanted[i]);
             if (shard != null) {
                 load(shard.parts());
             }

@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.consensus.Chain;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.log.Control;
@@ -12,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class Repairs {
     /** Long enough to have asked every other member. */
     private static final int OVERDUE_TURNS = Shards.MAX_MEMBERS + 1;
 
-    record Place(int shard, long index) {}
+    private record Place(int shard, long index) {}
 
     private final Loop loop;
     private final Flusher flusher;
@@ -49,8 +49,7 @@ final class Repairs {
         });
     }
 
-    /** {@code overdue} is told of each entry that no peer has supplied. */
-    void eachSecond(Consumer<Place> overdue) {
+    void eachSecond() {
         for (DamagedException damage = loop.store.pollDamage(); damage != null; damage = loop.store.pollDamage()) {
             found(damage);
         }
@@ -58,7 +57,37 @@ final class Repairs {
         turn++;
         wanted.keySet().stream().limit(MAX_SERVING).forEach(this::ask);
         wanted.entrySet().stream().limit(MAX_SERVING).filter(each -> turn - each.getValue() > OVERDUE_TURNS)
-                .forEach(each -> overdue.accept(each.getKey()));
+                .forEach(each -> giveUpOn(each.getKey()));
+    }
+
+    /**
+     * No peer has a copy of a damaged entry. If it is uncommitted, a leader can neither send it nor commit past it,
+     * and its longer log would win every election.
+     */
+    private void giveUpOn(Place place) {
+        HostedShard shard = loop.hosted.get(place.shard);
+        if (shard == null || !shard.replica.leads()) {
+            return;
+        }
+        Chain chain = shard.replica.chain();
+        if (place.index > shard.committed() && place.index <= chain.last().index()) {
+            long before = chain.beforeRunOf(place.index);
+            loop.<@Nullable Run>offload(() -> runIfSound(loop.store, place.shard, before), kept -> {
+                if (!shard.isDropped() && shard.replica.leads()
+                        && (kept == null ? before == 0 : chain.holds(kept.last().position()))) {
+                    shard.replica.loseEntriesAfter(before, kept == null ? null : kept.tip());
+                }
+            });
+        }
+    }
+
+    /** Asks for no repair. */
+    static @Nullable Run runIfSound(Store store, int shard, long index) {
+        try {
+            return store.run(shard, index);
+        } catch (DamagedException e) {
+            return null;
+        }
     }
 
     private void ask(Place place) {

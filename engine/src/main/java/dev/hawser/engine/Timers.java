@@ -1,0 +1,62 @@
+package dev.hawser.engine;
+
+import dev.hawser.protocol.Shards;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Runs the replicas' timers. Looking at thousands of calm replicas would hold up appends for milliseconds, so they take
+ * turns, and only one that is stirred or restless runs at every tick.
+ */
+final class Timers {
+    private static final int CALM_REPLICAS_PER_TICK = 512;
+
+    private final Loop loop;
+    /** By ordinal. */
+    private final BitSet restless = new BitSet();
+    private long calmTurnAt;
+    private int nextTurn;
+    private int firstRestless;
+
+    Timers(Loop loop) {
+        this.loop = loop;
+        calmTurnAt = loop.now();
+    }
+
+    /** Returns whether an election wants the next tick soon. */
+    boolean tick() {
+        if (loop.now() - calmTurnAt >= 0) {
+            calmTurnAt = loop.now() + loop.settings.failureNanos() / 13;
+            List<HostedShard> all = loop.hosted.all();
+            for (int i = Math.min(all.size(), CALM_REPLICAS_PER_TICK); i > 0; i--) {
+                nextTurn = (nextTurn + 1) % all.size();
+                stir(all.get(nextTurn).id);
+            }
+        }
+        // Those that go first get the places for elections and hand-overs, so the start moves round.
+        firstRestless = (firstRestless + CALM_REPLICAS_PER_TICK - 1) % loop.hosted.ordinals();
+        tickRestless(firstRestless, loop.hosted.ordinals());
+        tickRestless(0, firstRestless);
+        return !restless.isEmpty();
+    }
+
+    private void tickRestless(int from, int to) {
+        int[] ids = restless.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray();
+        loop.prefetch.forEach(ids.length, i -> ids[i], i -> {
+            HostedShard shard = loop.hosted.get(ids[i]);
+            restless.clear(Shards.ordinal(ids[i]));
+            if (shard != null && shard.tick()) {
+                stir(ids[i]);
+            }
+        });
+    }
+
+    /** Has a replica's timers run at the next tick. */
+    void stir(int id) {
+        restless.set(Shards.ordinal(id));
+    }
+
+    void stirAll() {
+        loop.hosted.all().forEach(shard -> stir(shard.id));
+    }
+}
