@@ -31,12 +31,17 @@ final class Quorum {
 
     /** Whether a voice counts towards a majority. {@code peers} may be null to accept a vouch that is on record. */
     static boolean counts(Roster.Member member, Voice voice, @Nullable Peers peers) {
-        boolean vouched = peers == null || peers.vouched(member.node(), voice.nonce());
-        return counts(voice.standing(), holdsSeat(member.nonce(), voice.nonce()), vouched);
+        return counts(provenStanding(member.node(), voice, peers), holdsSeat(member.nonce(), voice.nonce()));
     }
 
-    static boolean counts(Standing standing, boolean holdsSeat, boolean vouched) {
-        return (standing == Standing.SURE && holdsSeat) || (standing == Standing.VOUCHED && vouched);
+    static boolean counts(Standing proven, boolean holdsSeat) {
+        return (proven == Standing.SURE && holdsSeat) || proven == Standing.VOUCHED;
+    }
+
+    /** An unproven vouch says no more than that the replica is unsure. */
+    static Standing provenStanding(int node, Voice voice, @Nullable Peers peers) {
+        boolean unproven = voice.standing() == Standing.VOUCHED && peers != null && !peers.vouched(node, voice.nonce());
+        return unproven ? Standing.UNSURE : voice.standing();
     }
 
     static boolean holdsSeat(long seatedNonce, long nonce) {
@@ -59,11 +64,16 @@ final class Quorum {
         List<Vote> sure = valid.stream().filter(
                 vote -> counts(Objects.requireNonNull(roster.member(vote.seal().node())), vote.voice(), peers))
                 .toList();
-        if (isMajority(seatsOfVotes(sure))) {
-            return sure;
-        }
         List<Vote> blank = valid.stream().filter(vote -> vote.voice().standing() == Standing.BLANK).toList();
-        return isEveryone(seatsOfVotes(valid), seatsOfVotes(blank)) ? valid : null;
+        if (!isMet(seatsOfVotes(sure), seatsOfVotes(valid), seatsOfVotes(blank))) {
+            return null;
+        }
+        return isMajority(seatsOfVotes(sure)) ? sure : valid;
+    }
+
+    /** The rule itself, for sets of seats. */
+    boolean isMet(int sure, int present, int blank) {
+        return isMajority(sure) || (isEveryone(present) && isMajority(~blank));
     }
 
     boolean isMajority(IntPredicate nodes) {
@@ -71,16 +81,16 @@ final class Quorum {
     }
 
     boolean isEveryone(IntPredicate nodes) {
-        return isEveryone(seats(member -> nodes.test(member.node())), 0);
+        return isEveryone(seats(member -> nodes.test(member.node())));
     }
 
-    boolean isMajority(int seats) {
+    private boolean isMajority(int seats) {
         return Integer.bitCount(seats & voters) > Integer.bitCount(voters) / 2
                 && Integer.bitCount(seats & incoming) > Integer.bitCount(incoming) / 2;
     }
 
-    boolean isEveryone(int seats, int blank) {
-        return ((voters | incoming) & ~seats) == 0 && isMajority(~blank);
+    private boolean isEveryone(int seats) {
+        return ((voters | incoming) & ~seats) == 0;
     }
 
     private int seatsOfVotes(List<Vote> votes) {

@@ -86,14 +86,10 @@ final class Tally {
     /** Records a node's ack of an entry that this replica holds. */
     void matched(int node, long index, Voice voice) {
         int at = find(node);
-        // An unproven vouch says no more than that the replica is unsure.
-        Standing standing = voice.standing() == Standing.VOUCHED && !peers.vouched(node, voice.nonce())
-                ? Standing.UNSURE
-                : voice.standing();
         if (at >= 0 && (seats[at + NONCE] != voice.nonce() || index >= seats[at + INDEX])) {
             seats[at + INDEX] = index;
             seats[at + NONCE] = voice.nonce();
-            seats[at + STANDING] = standing.ordinal();
+            seats[at + STANDING] = Quorum.provenStanding(node, voice, peers).ordinal();
         }
     }
 
@@ -148,12 +144,12 @@ final class Tally {
             if (seats[at + INDEX] >= index) {
                 Standing standing = STANDINGS[(int) seats[at + STANDING]];
                 boolean isSeated = Quorum.holdsSeat(seats[at + SEATED_NONCE], seats[at + NONCE]);
-                sure |= Quorum.counts(standing, isSeated, true) ? bit : 0;
+                sure |= Quorum.counts(standing, isSeated) ? bit : 0;
                 seated |= isSeated ? bit : 0;
                 blank |= standing == Standing.BLANK ? bit : 0;
             }
         }
-        return quorum.isMajority(sure) || quorum.isEveryone(seated, blank);
+        return quorum.isMet(sure, seated, blank);
     }
 
     private int find(int node) {
