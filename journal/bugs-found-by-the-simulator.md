@@ -26,7 +26,7 @@ its minority.
 | Hostile seeds 99, 151, 422 (10 of 1,500): a fresh read missed a commit | A read round took a member's position on trust if it was low. Ids counted up, so an old answer with the next id also passed. One member could make a stale read look fresh. | An answer counts only if its hash is in the reader's log. Round ids are random. |
 | Reading the code while writing the liar; `aCopyUnderAnotherMembersSealRepairsNothing` | A repair checked a copy's hashes, which do not cover its seal. Any member could have its own seal stored on the run, which could then not be sent on or audited. | The seal must be by the leader that the term's first entry names. |
 | Seed 5: an entry was stored under a retired key | A leader whose key was revoked wrote that into its own roster, and went on sealing. | It leaves its own floor until it has a newer key. A member whose key the log has retired does not stand. |
-| `d9AForgedEntry...`: an alarm named the honest leader | A replica that had taken an entry from a stolen key, and had not yet seen the retirement, took the real leader's entry for equivocation. It could ban the new key. | A conflict with an older key's entry waits for the directory, and blames nobody. |
+| `aForgedEntry...`: an alarm named the honest leader | A replica that had taken an entry from a stolen key, and had not yet seen the retirement, took the real leader's entry for equivocation. It could ban the new key. | A conflict with an older key's entry waits for the directory, and blames nobody. |
 
 ## Shards that stayed down
 

@@ -12,23 +12,16 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.Tip;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.sim.world.Boot;
@@ -42,10 +35,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Traces that broke drafts of the design. D11, the refusal of an unsafe removal, is tested with the admin commands. */
+/** Traces that broke drafts of the design. */
 class DraftTracesTest {
     @Test
-    void d1TheOthersCannotElectWithoutTheOnlyHolderOfACommit() {
+    void theOthersCannotElectWithoutTheOnlyHolderOfACommit() {
         Stage.play(s -> {
             SimulatedDisk oldB = s.b.disk.copy();
             SimulatedDisk oldC = s.c.disk.copy();
@@ -68,7 +61,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d2AVoterThatRollsBackBetweenTwoAllMemberElectionsLosesNothingAcknowledged() {
+    void aVoterThatRollsBackBetweenTwoAllMemberElectionsLosesNothingAcknowledged() {
         Stage.play(s -> {
             long term = s.replica(s.a).term() + 1;
             s.nodes.forEach(Machine::cutPower);
@@ -114,7 +107,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d3VotesForAnEarlierBootOfTheCandidateDoNotCount() {
+    void votesForAnEarlierBootOfTheCandidateDoNotCount() {
         Stage.play(s -> {
             long term = s.replica(s.a).term() + 1;
             SimulatedDisk beforeWinning = s.b.disk.copy();
@@ -146,7 +139,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d4ALeaderThatHasNotSeenACommitStillAnswersWithIt() {
+    void aLeaderThatHasNotSeenACommitStillAnswersWithIt() {
         Stage.play(s -> {
             long before = s.read(s.a, null).head();
             // The answers to A's read rounds are acks too, and A learns of the commit from them.
@@ -164,7 +157,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d5AClaimedLastIndexWinsNoVote() {
+    void aClaimedLastIndexWinsNoVote() {
         Stage.play(s -> {
             Position real = s.last(s.e);
             s.isolate(s.d, s.e);
@@ -190,7 +183,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d6OnlyOneSideOfATwinCommitsAndAnAlarmNamesIt() {
+    void onlyOneSideOfATwinCommitsAndAnAlarmNamesIt() {
         Stage.play(s -> {
             Boot original = s.c.boot();
             original.pause(true);
@@ -215,7 +208,7 @@ class DraftTracesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
-    void d7AShardWhoseMajorityReturnsEmptyStaysDownAndSaysWhy(int emptied) {
+    void aShardWhoseMajorityReturnsEmptyStaysDownAndSaysWhy(int emptied) {
         Stage.play(s -> {
             s.isolate(s.d, s.e);
             s.commit(s.a);
@@ -248,7 +241,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d8AMoveGoesOnWhenTwoMembersDieAfterTheJointEntryCommits() {
+    void aMoveGoesOnWhenTwoMembersDieAfterTheJointEntryCommits() {
         Stage.play(6, 1, s -> {
             Machine f = s.nodes.get(5);
             s.operator.move(0, ids(s.a, s.b, s.c, s.d, f));
@@ -266,89 +259,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void d9AForgedEntryUnderARetiredKeyNeverCommitsAndTheRealNodeIsNotBanned() {
-        Stage.play(s -> {
-            Signer stolen = s.a.signer();
-            s.isolate(s.e);
-            s.commit(s.a);
-            s.rotate(s.a);
-            Reply.Appended x = s.commit(s.a);
-
-            // E has not heard of the retirement, and takes the entry.
-            Position end = s.last(s.e);
-            Run forged = s.forger.run(stolen, 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM));
-            s.world.history.tolerate(forged.first());
-            s.network.deliver(Stage.peer(stolen), s.e.boot(), s.forger.frame(
-                    new Message.Append(0, end.term(), List.of(forged)),
-                    new Message.Ack(0, end.term(), forged.last().position(), s.replica(s.a).voice(), -1, false, 0)));
-            s.run(SECOND);
-            assertEquals(forged.last().position(), s.last(s.e));
-            assertEquals(end.index(), s.committed(s.e));
-
-            s.network.heal();
-            assertEquals(x.version(), s.read(s.e, x.token()).head());
-            assertEquals(end.term(), s.replica(s.e).term());
-            assertEquals(s.a.node, s.replica(s.e).leader());
-            assertEquals(List.of(), s.e.boot().alarms());
-        });
-    }
-
-    @Test
-    void d9ThreeRetiredKeysCannotGiveAnEmptyReplicaAHistory() {
-        Stage.play(6, 1, s -> {
-            Machine f = s.nodes.get(5);
-            List<Signer> stolen = List.of(s.a.signer(), s.b.signer(), s.c.signer());
-            s.rotate(s.a, s.b, s.c);
-            s.dam(Message.ForShard.class, f);
-            s.operator.move(0, ids(s.a, s.b, s.c, s.d, f));
-            s.until("F has an empty replica", () -> s.replica(f) != null);
-
-            Roster roster = Roster.founding(ids(s.a, s.b, s.c, s.d, s.e));
-            Position origin = Position.origin(s.world.cluster(), 0);
-            TermProof proof = s.forger.proof(new Ballot(0, 99, true, s.a.node, 0, origin, roster.electorate()), roster,
-                    stolen);
-            Run opening = s.forger.run(stolen.getFirst(), 0, 99, origin, new Control(roster, 0, proof));
-            Claim claim = new Claim(0, opening.last().position(), 0);
-            Message proven = new Message.Proven(0, new Checkpoint(claim,
-                    stolen.stream().map(key -> key.seal(claim.digest(s.world.cluster()))).toList()));
-            for (Message message : List.of(new Message.ShowTerm(0, 1, proof),
-                    new Message.Append(0, 99, List.of(opening)), proven)) {
-                s.assertRejected(Rejection.RETIRED_KEY, stolen.getFirst(), f, message);
-            }
-            // Nor does it help to have a current member pass the checkpoint on.
-            s.assertRejected(Rejection.RETIRED_KEY, s.d.signer(), f, proven);
-        });
-    }
-
-    @Test
-    void d10AStalledShardDoesNotHoldUpAnotherShardsRotation() {
-        Stage.play(5, 2, s -> {
-            s.dam((_, _, message) -> message instanceof Message.ForShard bound && bound.shard() == 1);
-            s.rotate(s.a, s.b, s.c, s.d, s.e);
-            s.commit();
-            assertTrue(
-                    s.world.history.roster(1).members().stream().allMatch(seat -> seat.keyFloor() == KeyRank.of(0, 1)));
-        });
-    }
-
-    @Test
-    void d10ANodeWithOnlyARetiredKeyIsReenrolledWithoutAQuorum() {
-        Stage.play(s -> {
-            s.operator.revokeKey(s.c);
-            s.until("the key is retired",
-                    () -> s.world.history.roster(0).member(s.c.node).keyFloor() > KeyRank.of(0, 1));
-            s.d.kill();
-            s.e.kill();
-            s.until("there is no quorum", () -> !s.anyLeads(s.a, s.b, s.c));
-            s.never(3 * SECOND, "the retired key makes a quorum", () -> s.anyLeads(s.a, s.b, s.c));
-
-            s.operator.reenrol(s.c);
-            s.commit(s.a, s.b, s.c);
-        });
-    }
-
-    @Test
-    void d12AnOldDiskDoesNotBringARevokedCredentialBack() {
+    void anOldDiskDoesNotBringARevokedCredentialBack() {
         Stage.play(s -> {
             String token = s.commit().token();
             s.settle();
@@ -370,21 +281,21 @@ class DraftTracesTest {
     }
 
     @Test
-    void d13ATornRunIsDroppedWholeAndFetchedAgain() {
+    void aTornRunIsDroppedWholeAndFetchedAgain() {
         Stage.play(s -> {
             Position before = s.last(s.b);
             List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
             three.forEach(append -> s.world.call(s.a.boot(), append, 0, _ -> {}));
             s.until("B has written the run", () -> s.last(s.b).index() > before.index() + 2
-                    && (!Stage.find(s.b, three.getLast()).isEmpty() || s.b.boot().store().isIdle()));
+                    && (!Spot.find(s.b, three.getLast()).isEmpty() || s.b.boot().store().isIdle()));
             s.assume(!s.b.boot().store().isIdle());
             assertEquals(3, s.b.boot().store().run(0, before.index() + 1).entries().size());
             s.b.kill();
-            Stage.Spot third = Stage.find(s.b, three.getLast()).getFirst();
+            Spot third = Spot.find(s.b, three.getLast()).getFirst();
             int size = s.b.disk.contents(third.file()).length;
             s.b.disk.truncate(third.file(), third.offset());
             s.b.disk.truncate(third.file(), size);
-            s.assume(!Stage.find(s.b, three.get(1)).isEmpty());
+            s.assume(!Spot.find(s.b, three.get(1)).isEmpty());
 
             s.b.start();
             assertEquals(before, s.last(s.b));

@@ -12,7 +12,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -30,7 +29,6 @@ import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
@@ -50,7 +48,6 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -286,7 +283,7 @@ class HostilePeerTest {
                 s.commit(s.nodes, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
             Stage.Dam copies = s.dam(Message.Copy.class, s.b);
-            s.flipBits(s.b, Stage.find(s.b, victim));
+            s.flipBits(s.b, Spot.find(s.b, victim));
             assertRefused(s.ask(s.b, s.newRead(null)), ErrorCode.UNAVAILABLE);
             s.until("B asks for a copy", () -> !copies.held.isEmpty());
 
@@ -318,45 +315,6 @@ class HostilePeerTest {
 
             // What the alarm tells the operator to do.
             s.operator.revokeKey(s.a);
-        });
-    }
-
-    @Test
-    void aTenantGetsNothingFromGuessedNamesOrEditedSwappedAndInventedTokens() {
-        Stage.play(s -> {
-            String victims = s.commit().token();
-            Position victimsEntry = s.last(s.a);
-            s.operator.createTenant("mallory", 1, key -> s.key = key);
-            s.settle();
-            Function<String, Reply> readTenant = name -> s.ask(s.b,
-                    new Request.Read(s.key, name, STREAM, 0, 9, false, null));
-            assertRefused(readTenant.apply(TENANT), ErrorCode.FORBIDDEN);
-            assertEquals(readTenant.apply("no-such-tenant"), readTenant.apply(TENANT));
-            assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.FORBIDDEN);
-            assertRefused(s.ask(s.b, new Request.Feed(s.key, null, null, 0, 0, 9, 0)), ErrorCode.FORBIDDEN);
-            assertEquals(List.of(), assertInstanceOf(Reply.FeedPage.class,
-                    s.ask(s.b, new Request.Feed(s.key, "mallory", null, 0, 0, 9, 0))).events());
-
-            String own = s
-                    .commit(s.nodes, new Request.Append(s.key, "mallory", STREAM, 0, List.of(Event.json("1", "", "1"))))
-                    .token();
-            Function<String, Reply> readWith = token -> s.ask(s.b,
-                    new Request.Read(s.key, "mallory", STREAM, 0, 9, false, token));
-            assertInstanceOf(Reply.Page.class, readWith.apply(own));
-            assertRefused(readWith.apply(victims), ErrorCode.BAD_TOKEN);
-            for (int at = 0; at < own.length(); at++) {
-                String edited = own.substring(0, at) + (own.charAt(at) == 'A' ? 'B' : 'A') + own.substring(at + 1);
-                assertRefused(readWith.apply(edited), ErrorCode.BAD_TOKEN);
-            }
-            // Even with its own secret id, which no tenant is told.
-            Id128 id = s.world.history.directory().tenant("mallory").id();
-            Position mine = s.last(s.a);
-            for (Position invented : List.of(victimsEntry, new Position(mine.term(), mine.index(), Hash.ZERO))) {
-                assertRefused(readWith.apply(new Token(0, invented).encode(s.world.cluster(), id)),
-                        ErrorCode.BAD_TOKEN);
-            }
-            Token far = new Token(0, new Position(mine.term(), 1_000_000_000, mine.hash()));
-            assertRefused(readWith.apply(far.encode(s.world.cluster(), id)), ErrorCode.BEHIND);
         });
     }
 

@@ -38,7 +38,7 @@ class LivenessFaultsTest {
 
     /** Checking signatures takes no simulated time, so a lagging link stands in for a slow one. */
     @Test
-    void row20CatchUpOverloadAndMovesTogetherCauseNoElection() {
+    void catchUpOverloadAndMovesTogetherCauseNoElection() {
         Stage.play(1, Shape.plain(7, 5, 12), s -> {
             s.e.kill();
             for (int i = 0; i < 100; i++) {
@@ -72,7 +72,7 @@ class LivenessFaultsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"both ways", "from A", "to A"})
-    void row22ALeaderThatReachesOnlyOneFollowerIsReplacedWithinTwoSeconds(String lost) {
+    void aLeaderThatReachesOnlyOneFollowerIsReplacedWithinTwoSeconds(String lost) {
         Stage.play(s -> {
             s.isolate(s.e);
             if (!lost.equals("to A")) {
@@ -88,7 +88,7 @@ class LivenessFaultsTest {
     }
 
     @Test
-    void row23EveryShardOfALeaderWithAHungDiskIsLedElsewhereWithinASecondOfAWrite() {
+    void everyShardOfALeaderWithAHungDiskIsLedElsewhereWithinASecondOfAWrite() {
         Stage.play(5, 10, s -> {
             s.run(60 * SECOND);
             List<Integer> led = IntStream.range(0, 10).filter(s.a.boot()::leads).boxed().toList();
@@ -128,7 +128,7 @@ class LivenessFaultsTest {
     }
 
     @Test
-    void row23ABriefStallCausesNoElection() {
+    void aBriefStallCausesNoElection() {
         Stage.play(5, 10, s -> {
             s.run(10 * SECOND);
             long before = elections(s);
@@ -171,7 +171,7 @@ class LivenessFaultsTest {
     }
 
     @Test
-    void row24DelayedAnswersDoNotConfirmADeposedLeader() {
+    void delayedAnswersDoNotConfirmADeposedLeader() {
         Stage.play(s -> {
             Stage.Dam answers = s.dam(Message.Ack.class, s.a);
             Call early = s.send(s.a, s.newRead(null));
@@ -298,7 +298,7 @@ class LivenessFaultsTest {
 
             Message.Deltas lost = (Message.Deltas) deltas.held.getLast().message();
             s.nodes.forEach(Machine::cutPower);
-            s.flipBits(leader, Stage.find(leader, lost.deltas().getLast().checkpoint().seals().getFirst().signature()));
+            s.flipBits(leader, Spot.find(leader, lost.deltas().getLast().checkpoint().seals().getFirst().signature()));
             deltas.remove();
             s.nodes.forEach(Machine::start);
             s.until("the order is published again", () -> s.allBut(revoked).stream()
