@@ -4,7 +4,11 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.message.Message;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.HashSet;
 import java.util.Set;
@@ -50,6 +54,49 @@ class StrainTest {
                         .anyMatch(node -> node.boot().engine().replica(shard).takesProposals()));
                 return down.isEmpty();
             });
+        });
+    }
+
+    /** The simulated nodes gather for up to 2.5 ms, and a hand-over takes about eight such flushes. */
+    @Test
+    void aDelayShorterThanAHandOverMovesNoShard() {
+        Stage.play(1, Shape.plain(5, 5, SHARDS), s -> {
+            s.run(10 * SECOND);
+            long before = s.world.timesReached(Landmark.ELECTION);
+            s.network.lag(s.a, 15 * MILLI);
+            s.never(20 * SECOND, "an election", () -> s.world.timesReached(Landmark.ELECTION) > before);
+        });
+    }
+
+    @Test
+    void aNodeRunsAtMost256ElectionsAtOnce() {
+        Stage.play(1, Shape.plain(5, 5, 400), s -> {
+            s.nodes.forEach(s::isolate);
+            s.run(2 * SECOND);
+            Stage.Dam canvasses = s.dam((_, _, message) -> message instanceof Message.Canvass);
+            s.network.heal();
+            s.until("the campaigns start", () -> !canvasses.held.isEmpty());
+            s.run(SECOND);
+
+            for (Machine node : s.nodes) {
+                long campaigns = canvasses.held.stream().filter(held -> held.from().machine.equals(node))
+                        .map(held -> ((Message.Canvass) held.message()).shard()).distinct().count();
+                assertTrue(campaigns > 0 && campaigns <= 256, node + " ran " + campaigns);
+            }
+        });
+    }
+
+    /** Pre-votes pass and votes do not, as when they wait behind thousands of signatures. */
+    @Test
+    void eachTermWithoutALeaderLastsLongerThanTheLast() {
+        Stage.play(s -> {
+            long term = s.replica(s.b).term();
+            s.dam((_, _, message) -> message instanceof Message.Grant grant && grant.ballot().binding());
+            s.a.kill();
+            s.run(30 * SECOND);
+            // Terms of at least 0.6, 1.2, 2.4, 4.8 and then 9.6 s.
+            long terms = s.replica(s.b).term() - term;
+            assertTrue(terms >= 3 && terms <= 7, terms + " terms");
         });
     }
 }
