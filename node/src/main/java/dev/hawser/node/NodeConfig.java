@@ -1,6 +1,7 @@
 package dev.hawser.node;
 
 import dev.hawser.client.files.SettingsFile;
+import dev.hawser.engine.Settings;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -58,8 +59,10 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.optional("pid-file", relative, relative.apply("node.pid")),
                 settings.optional("seeds", SettingsFile::addresses, List.of()),
                 settings.optional("memory", NodeConfig::memory, memory),
-                settings.optional("failure-timeout", value -> duration(value, 50), Duration.ofMillis(600)),
-                settings.optional("repair-grace", value -> duration(value, 1000), Duration.ofMinutes(10)),
+                settings.optional("failure-timeout", value -> duration(value, 50),
+                        Duration.ofMillis(Settings.DEFAULT_FAILURE_MILLIS)),
+                settings.optional("repair-grace", value -> duration(value, 1000),
+                        Duration.ofMillis(Settings.DEFAULT_REPAIR_GRACE_MILLIS)),
                 settings.optional("network-threads", value -> number(value, 0, 64), 0),
                 settings.optional("cores", NodeConfig::cores,
                         (double) Runtime.getRuntime().availableProcessors() / nodesInProcess));
