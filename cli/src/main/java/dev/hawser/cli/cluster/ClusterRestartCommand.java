@@ -46,7 +46,7 @@ public final class ClusterRestartCommand extends HawserCommand {
             for (var zone : byZone.entrySet()) {
                 String name = Terminal.printable(zone.getKey());
                 List<Integer> nodes = zone.getValue();
-                Set<Integer> stopping = cluster.withProcessMates(nodes);
+                Set<Integer> stopping = cluster.folder.withProcessMates(nodes);
                 Readiness.await(client, limit, terminal()::progress, status -> unsafe(status, name, stopping));
                 terminal().progress("restarting " + name);
                 cluster.stop(stopping);

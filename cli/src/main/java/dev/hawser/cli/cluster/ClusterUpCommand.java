@@ -62,7 +62,7 @@ public final class ClusterUpCommand extends HawserCommand {
         }
         cluster.up(terminal()::progress);
 
-        Map<String, Object> result = cluster.index();
+        Map<String, Object> result = cluster.folder.index();
         int shardCount = cluster.genesis().shardCount();
         result.putAll(Map.of("shards", shardCount, "profile", cluster.adminProfile().toString()));
         print(result, String.format(Locale.ROOT, """
@@ -108,7 +108,7 @@ public final class ClusterUpCommand extends HawserCommand {
             terminal().note("hawser: --set applies only to a new cluster; to change this one, edit each node.conf");
         }
         if (nodesPerProcess != null) {
-            cluster.setNodesPerProcess(packing());
+            cluster.folder.setNodesPerProcess(packing());
         }
         return cluster;
     }

@@ -1,44 +1,28 @@
 package dev.hawser.cli.cluster;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.cli.CliException;
-import dev.hawser.cli.Json;
+import dev.hawser.cli.Parallel;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
-import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeSpec;
-import dev.hawser.node.Bundle;
 import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.NodeConfig;
-import dev.hawser.node.admin.Names;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -46,22 +30,16 @@ import java.util.stream.IntStream;
  * outlive this object until {@link #stopAll()} or {@link #close()}.
  */
 public final class LocalCluster implements AutoCloseable {
-    private static final String INDEX = "cluster.json";
-
-    private final Path dir;
+    final ClusterFolder folder;
     private final Map<Integer, List<String>> jvmOptions = new ConcurrentHashMap<>();
     private final Map<Integer, Map<String, String>> environments = new ConcurrentHashMap<>();
-    private volatile List<LocalNode> nodes = List.of();
-    private volatile int nodesPerProcess;
 
-    private LocalCluster(Path dir, int nodesPerProcess) throws IOException {
-        this.dir = dir.toAbsolutePath().normalize();
-        this.nodesPerProcess = nodesPerProcess;
-        rescan();
+    private LocalCluster(ClusterFolder folder) {
+        this.folder = folder;
     }
 
     public static boolean existsIn(Path dir) {
-        return Files.exists(dir.resolve(INDEX));
+        return ClusterFolder.existsIn(dir);
     }
 
     /** Generates keys and configurations. It starts nothing. */
@@ -70,74 +48,40 @@ public final class LocalCluster implements AutoCloseable {
                 .map(spec.advertise()).toList();
         ClusterFounder.found(dir, advertised, spec.shards(), spec.replicas(), spec.setsPerNode(),
                 node -> spec.settingsOf(node.id()));
-        return new LocalCluster(dir, spec.nodesPerProcess());
+        return new LocalCluster(new ClusterFolder(dir, spec.nodesPerProcess()));
     }
 
     public static LocalCluster open(Path dir) throws IOException {
-        Path index = dir.resolve(INDEX);
-        if (!existsIn(dir)) {
-            throw CliException.failed(dir + " holds no local cluster; 'hawser cluster up --dir " + dir + "' makes one");
-        }
-        try {
-            JsonNode saved = Json.MAPPER.readTree(index.toFile());
-            return new LocalCluster(dir, Math.max(1, saved.path("nodes_per_process").asInt(1)));
-        } catch (JsonProcessingException e) {
-            throw CliException.failed(index + " is damaged (" + e.getOriginalMessage()
-                    + "); replace its content with {} to have it written anew");
-        }
+        return new LocalCluster(ClusterFolder.open(dir));
     }
 
     /** Takes in every {@code node-N} bundle in the folder, such as one that {@code node add} has just written. */
-    public synchronized void rescan() throws IOException {
-        List<LocalNode> found = new ArrayList<>();
-        try (DirectoryStream<Path> folders = Files.newDirectoryStream(dir, "node-*")) {
-            for (Path folder : folders) {
-                Path config = new Bundle(folder).config();
-                if (String.valueOf(folder.getFileName()).matches("node-[0-9]+") && Files.exists(config)) {
-                    found.add(LocalNode.of(NodeConfig.load(config)));
-                }
-            }
-        }
-        if (found.isEmpty()) {
-            throw CliException.failed(dir + " holds no node's folder");
-        }
-        nodes = found.stream().sorted(Comparator.comparingInt(LocalNode::id)).toList();
-        String text = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(index()) + "\n";
-        if (!existsIn(dir) || !Files.readString(dir.resolve(INDEX)).equals(text)) {
-            PrivateFiles.replace(dir.resolve(INDEX), text);
-        }
-    }
-
-    /** The content of {@code cluster.json}. */
-    Map<String, Object> index() {
-        return new TreeMap<>(
-                Map.of("nodes", nodes.stream().map(LocalNode::json).toList(), "nodes_per_process", nodesPerProcess));
+    public void rescan() throws IOException {
+        folder.rescan();
     }
 
     public Path dir() {
-        return dir;
+        return folder.dir;
     }
 
     public Path adminProfile() {
-        return ClusterFounder.adminProfile(dir);
+        return ClusterFounder.adminProfile(dir());
     }
 
     public Path caFile() {
-        return dir.resolve("ca.pem");
+        return dir().resolve("ca.pem");
     }
 
     public List<LocalNode> nodes() {
-        return nodes;
+        return folder.nodes();
     }
 
     public LocalNode node(int id) {
-        return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow(() -> CliException
-                .failed("there is no node " + id + " in " + dir + "; it has "
-                        + Names.nodes(nodes.stream().map(LocalNode::id).toList())));
+        return folder.node(id);
     }
 
     public Genesis genesis() throws IOException {
-        NodeConfig config = NodeConfig.load(nodes.getFirst().config());
+        NodeConfig config = NodeConfig.load(nodes().getFirst().config());
         return config.bundle().genesis(config.cluster());
     }
 
@@ -151,11 +95,6 @@ public final class LocalCluster implements AutoCloseable {
         environments.put(id, Map.copyOf(variables));
     }
 
-    void setNodesPerProcess(int count) throws IOException {
-        nodesPerProcess = count;
-        rescan();
-    }
-
     public Optional<ProcessHandle> process(int id) throws IOException {
         return PidFile.holder(node(id).pidFile());
     }
@@ -166,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<Integer> running() throws IOException {
         List<Integer> ids = new ArrayList<>();
-        for (LocalNode node : nodes) {
+        for (LocalNode node : nodes()) {
             if (PidFile.isHeld(node.pidFile())) {
                 ids.add(node.id());
             }
@@ -176,15 +115,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a node, and any stopped ones that share its process. Returns once it listens; it may still be behind. */
     public void start(int id) throws IOException, InterruptedException {
-        int group = groupOf(node(id));
+        int group = folder.groupOf(node(id));
         List<LocalNode> stopped = new ArrayList<>();
-        for (LocalNode node : nodes) {
-            if (groupOf(node) == group && !PidFile.isHeld(node.pidFile())) {
+        for (LocalNode node : nodes()) {
+            if (folder.groupOf(node) == group && !PidFile.isHeld(node.pidFile())) {
                 stopped.add(node);
             }
         }
         if (stopped.contains(node(id))) {
-            NodeProcess.start(NodeJvm.onThisMachine(nodes.size(), nodesPerProcess)
+            NodeProcess.start(NodeJvm.onThisMachine(nodes().size(), folder.nodesPerProcess())
                     .command(jvmOptions.getOrDefault(id, List.of())), environments.getOrDefault(id, Map.of()),
                     stopped);
         }
@@ -195,11 +134,11 @@ public final class LocalCluster implements AutoCloseable {
         Map<Integer, Integer> firstOfGroup = new TreeMap<>();
         for (int id : ids) {
             if (!isRunning(id)) {
-                firstOfGroup.putIfAbsent(groupOf(node(id)), id);
+                firstOfGroup.putIfAbsent(folder.groupOf(node(id)), id);
             }
         }
         AtomicInteger started = new AtomicInteger();
-        inParallel(Math.max(5, Runtime.getRuntime().availableProcessors() / 2), firstOfGroup.values(), id -> {
+        Parallel.forEach(Math.max(5, Runtime.getRuntime().availableProcessors() / 2), firstOfGroup.values(), id -> {
             start(id);
             progress.accept("started " + started.incrementAndGet() + " of " + firstOfGroup.size() + " processes");
         });
@@ -208,7 +147,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts every stopped node, and returns once every shard takes writes. */
     public void up(Consumer<String> progress) throws IOException, InterruptedException {
         start(ids(), progress);
-        awaitWritable(Duration.ofSeconds(90 + nodes.size() / 2), progress);
+        awaitWritable(Duration.ofSeconds(90 + nodes().size() / 2), progress);
     }
 
     public void awaitWritable(Duration limit, Consumer<String> progress) throws IOException, InterruptedException {
@@ -224,7 +163,7 @@ public final class LocalCluster implements AutoCloseable {
     private void requireAlive(int id) {
         try {
             if (!isRunning(id)) {
-                Path log = node(Collections.min(withProcessMates(List.of(id)))).log();
+                Path log = node(Collections.min(folder.withProcessMates(List.of(id)))).log();
                 throw CliException.failed(
                         "node " + id + " has stopped: " + NodeProcess.lastError(log, 0) + " (see " + log + ")");
             }
@@ -238,13 +177,6 @@ public final class LocalCluster implements AutoCloseable {
         return HawserClient.connect(Profile.load(adminProfile()), ClientOptions.defaults().withThreads(1));
     }
 
-    /** The nodes that stop when these do. */
-    Set<Integer> withProcessMates(Collection<Integer> ids) {
-        Set<Integer> groups = ids.stream().map(id -> groupOf(node(id))).collect(Collectors.toSet());
-        return nodes.stream().filter(node -> groups.contains(groupOf(node))).map(LocalNode::id)
-                .collect(Collectors.toCollection(TreeSet::new));
-    }
-
     /** Lets the node's process finish its writes and end. */
     public void stop(int id) throws IOException, InterruptedException {
         resume(id);
@@ -252,7 +184,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void stop(Collection<Integer> ids) throws IOException, InterruptedException {
-        inParallel(64, ids, this::stop);
+        Parallel.forEach(64, ids, this::stop);
     }
 
     public void stopAll() throws IOException, InterruptedException {
@@ -278,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
     public void close() throws IOException {
         boolean interrupted = Thread.interrupted();
         try {
-            inParallel(64, ids(), this::kill);
+            Parallel.forEach(64, ids(), this::kill);
         } catch (InterruptedException e) {
             interrupted = true;
         } finally {
@@ -289,32 +221,6 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<Integer> ids() {
-        return nodes.stream().map(LocalNode::id).toList();
-    }
-
-    private int groupOf(LocalNode node) {
-        return (node.id() - 1) / nodesPerProcess;
-    }
-
-    private interface NodeAction {
-        void apply(int id) throws IOException, InterruptedException;
-    }
-
-    /** Finishes the action for every node before it reports the first failure. */
-    private static void inParallel(int atOnce, Collection<Integer> ids, NodeAction action)
-            throws IOException, InterruptedException {
-        try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
-            for (Future<Integer> done : pool.invokeAll(ids.stream().<Callable<Integer>>map(id -> () -> {
-                action.apply(id);
-                return id;
-            }).toList())) {
-                done.get();
-            }
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof RuntimeException unchecked) {
-                throw unchecked;
-            }
-            throw e.getCause() instanceof IOException problem ? problem : new IOException(e);
-        }
+        return nodes().stream().map(LocalNode::id).toList();
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.cli.torture.faults;
 
 import dev.hawser.cli.CliException;
+import dev.hawser.cli.Parallel;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.history.Recorder;
@@ -15,11 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,10 +28,6 @@ public final class Nemesis {
         static Named of(FaultKind kind) {
             return new Named(kind.toString(), kind.action());
         }
-    }
-
-    interface Task {
-        void run() throws IOException, InterruptedException;
     }
 
     public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
@@ -104,9 +96,8 @@ public final class Nemesis {
         long end = start;
         String wrong;
         try {
-            together(
-                    IntStream.range(0, faults.size()).<Task>mapToObj(i -> () -> faults.get(i).action().on(steps.get(i)))
-                            .toList());
+            Parallel.forEach(faults.size(), IntStream.range(0, faults.size()).boxed().toList(),
+                    i -> faults.get(i).action().on(steps.get(i)));
             end = recorder.now();
             wrong = Health.await(stage.admin(), RECOVERY_LIMIT);
         } catch (IOException | CliException e) {
@@ -127,22 +118,5 @@ public final class Nemesis {
         }
         Thread.sleep(CALM);
         return true;
-    }
-
-    /** Finishes every task before it reports the first failure. */
-    static void together(List<Task> tasks) throws IOException, InterruptedException {
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            for (Future<?> done : threads.invokeAll(tasks.stream().<Callable<Task>>map(task -> () -> {
-                task.run();
-                return task;
-            }).toList())) {
-                done.get();
-            }
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof RuntimeException unchecked) {
-                throw unchecked;
-            }
-            throw new IOException(e.getCause());
-        }
     }
 }

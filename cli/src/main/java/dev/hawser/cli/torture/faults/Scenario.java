@@ -1,6 +1,7 @@
 package dev.hawser.cli.torture.faults;
 
 import dev.hawser.cli.CliException;
+import dev.hawser.cli.Parallel;
 import dev.hawser.cli.torture.rig.Network;
 import dev.hawser.cli.torture.rig.Rig;
 import java.io.IOException;
@@ -99,8 +100,10 @@ public enum Scenario {
         step.note(late + " hear everything " + LATE.toSeconds() + " s late;");
         step.caller.addLateClient(LATE.multipliedBy(2));
         slowDown(step, (_, to) -> late.contains(to), LATE, () -> false);
-        Nemesis.together(List.of(() -> step.operate("keys", "rotate", "--all"), () -> step.operate("shards", "move",
-                "--count", String.valueOf(Math.min(MOVED_SHARDS, step.rig.shards())), "--first", "0")));
+        String[] rotate = {"keys", "rotate", "--all"};
+        String[] move = {"shards", "move", "--count", String.valueOf(Math.min(MOVED_SHARDS, step.rig.shards())),
+                "--first", "0"};
+        Parallel.forEach(2, List.of(rotate, move), step::operate);
         step.rig.network.heal();
     }
 
