@@ -168,6 +168,9 @@ public final class Liveness {
             lag.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
                     recent.stream().mapToLong(last -> last.pulse.delay()).toArray(), now);
         }
+        lag.observeDisk(syncWait > loop.settings.failureNanos() / 6
+                && loop.store.backlogBytes() > loop.settings.queueBytes() / 8
+                && peers(Pulse::congested).size() < peers(pulse -> !pulse.congested()).size(), now);
         return lag.isLagging(now);
     }
 

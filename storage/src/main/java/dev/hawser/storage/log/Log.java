@@ -40,7 +40,7 @@ public final class Log {
         this.onSynced = onSynced;
         buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
         reader = new LogReader(files, buffer);
-        queue = new GroupQueue(files, buffer, 8 * settings.groupBytes(), start);
+        queue = new GroupQueue(files, buffer, settings.groupBytes(), start);
         segments = new SegmentWriter(files, state, settings);
         task = new SerialTask(writer, state, this::step);
         files.patches().remove(start, Long.MAX_VALUE);
