@@ -61,7 +61,7 @@ final class Follower implements Role {
         watch.heardLeader();
         if (fresh.isEmpty()) {
             replica.ackSoon();
-        } else if (!host.canAppend() && fresh.stream().anyMatch(run -> run.first().body() instanceof Batch)) {
+        } else if (!takesEntries() && fresh.stream().anyMatch(run -> run.first().body() instanceof Batch)) {
             return null;
         }
         boolean free = fresh.isEmpty() || TailBudget.isFree(chain, fresh);
@@ -79,6 +79,12 @@ final class Follower implements Role {
             askProof();
         }
         return null;
+    }
+
+    /** A swamped node leaves for later what the other members can commit without it. */
+    private boolean takesEntries() {
+        return host.canAppend() && !(host.isSwamped()
+                && replica.quorum().isMajority(node -> node != host.self() && host.peers().keepsUp(node)));
     }
 
     /** Without room the way on is a commit, which frees some. */
@@ -172,7 +178,7 @@ final class Follower implements Role {
     }
 
     private void askResend(long after) {
-        if (!resendAsked && host.canAppend() && host.tails().hasRoom(replica, replica.leader())) {
+        if (!resendAsked && takesEntries() && host.tails().hasRoom(replica, replica.leader())) {
             resendAsked = true;
             int leader = replica.leader();
             host.afterSync(() -> {

@@ -47,6 +47,9 @@ public interface Host {
     /** Whether there is disk space for entries. */
     boolean canAppend();
 
+    /** Whether writes are piling up here, so that the shards which this node leads would soon stall. */
+    boolean isSwamped();
+
     TailBudget tails();
 
     void save(int shard, Promise promise);

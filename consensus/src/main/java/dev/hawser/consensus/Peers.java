@@ -11,6 +11,9 @@ public interface Peers {
     /** Healthy, and not so much slower than its peers that another node would lead better. */
     boolean prompt(int node);
 
+    /** Healthy, with no work queueing. */
+    boolean keepsUp(int node);
+
     /** Whether the node's loop keeps to its timers, or at least as well as this one's. */
     boolean hasTimeToSpare(int node);
 

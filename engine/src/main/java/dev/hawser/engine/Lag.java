@@ -20,7 +20,6 @@ final class Lag {
     private final Delays syncs = new Delays();
     private long delay;
     private long keptUpAt;
-    private long diskKeptUpAt;
     private long restUntil;
     private int relapses = -1;
 
@@ -31,7 +30,6 @@ final class Lag {
         newsNanos = failureNanos;
         shortestRest = failureNanos * 2;
         keptUpAt = now;
-        diskKeptUpAt = now;
         restUntil = now;
     }
 
@@ -48,31 +46,13 @@ final class Lag {
                 || delay / TIMES_SLOWER <= nth(peerDelays, peerDelays.length / 2)) {
             keptUpAt = now;
         } else if (now - keptUpAt > newsNanos) {
-            rest(now);
+            if (!isLagging(now)) {
+                // A node that is slow only while it leads would otherwise take and shed its shards for ever.
+                boolean soon = now - restUntil < shortestRest << MAX_DOUBLINGS;
+                relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
+            }
+            restUntil = now + (shortestRest << relapses);
         }
-    }
-
-    /**
-     * Call once a tick. A node whose queue of writes is full reads no frames, and then can neither commit nor hand
-     * over. That comes sooner than usual delays can show it.
-     *
-     * @param pilingUp whether this node's writes are piling up, and its peers' are not
-     */
-    void observeDisk(boolean pilingUp, long now) {
-        if (!pilingUp) {
-            diskKeptUpAt = now;
-        } else if (now - diskKeptUpAt > newsNanos / 3) {
-            rest(now);
-        }
-    }
-
-    private void rest(long now) {
-        if (!isLagging(now)) {
-            // A node that is slow only while it leads would otherwise take and shed its shards for ever.
-            boolean soon = now - restUntil < shortestRest << MAX_DOUBLINGS;
-            relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
-        }
-        restUntil = now + (shortestRest << relapses);
     }
 
     long delay() {

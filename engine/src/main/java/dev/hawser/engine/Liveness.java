@@ -41,6 +41,7 @@ public final class Liveness {
     private long congestedUntil;
     private long sampledAt;
     private boolean congestion;
+    private boolean swamped;
 
     Liveness(Loop loop, long boot) {
         this.loop = loop;
@@ -158,7 +159,25 @@ public final class Liveness {
         own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0,
                 0, hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
+        swamped = !led.isEmpty() && writesPileUp(syncWait);
+    }
 
+    /**
+     * The wait gives peers whose disks stalled at the same moment time to say so. It lasts until the queue is nearly
+     * empty, since all that was declined then comes at once.
+     */
+    private boolean writesPileUp(long syncWait) {
+        long backlog = loop.store.backlogBytes();
+        long bound = loop.settings.queueBytes();
+        return swamped ? backlog > bound / 32 : backlog > bound / 2 && syncWait > loop.settings.failureNanos() / 2;
+    }
+
+    /**
+     * A commit does not wait for its leader's disk, until the queue of writes is full: the node then reads no frames,
+     * and so no acks. That comes sooner than {@link Lag} has it hand over.
+     */
+    boolean isSwamped() {
+        return swamped;
     }
 
     private boolean isLagging(long now, long syncWait) {
@@ -168,9 +187,6 @@ public final class Liveness {
             lag.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
                     recent.stream().mapToLong(last -> last.pulse.delay()).toArray(), now);
         }
-        lag.observeDisk(syncWait > loop.settings.failureNanos() / 6
-                && loop.store.backlogBytes() > loop.settings.queueBytes() / 8
-                && peers(Pulse::congested).size() < peers(pulse -> !pulse.congested()).size(), now);
         return lag.isLagging(now);
     }
 

@@ -135,6 +135,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean isSwamped() {
+        return liveness.isSwamped();
+    }
+
+    @Override
     public TailBudget tails() {
         return tails;
     }
@@ -203,6 +208,12 @@ final class ReplicaHost implements Host, Peers {
     public boolean prompt(int node) {
         Pulse pulse = liveness.of(node);
         return pulse != null && !pulse.lagging() && liveness.healthy(node);
+    }
+
+    @Override
+    public boolean keepsUp(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.congested() && liveness.healthy(node);
     }
 
     @Override
