@@ -1,60 +1,66 @@
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.util.Arrays;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 
-/** Sends noise to a local cluster's ports, a connection at a time: {@code Garbage RATE SECONDS 127.0.0.1:PORT...} */
-final class Garbage {
-    private static final int SENDERS = 32;
+/** Sends 2 KB of noise on each of many connections, without waiting for an answer: {@code Garbage VOLLEYS...} */
+final class Garbage implements Volleys.Sender {
     private static final int NOISE_BYTES = 2048;
-    private static final int TIMEOUT_MILLIS = 200;
+    /** A connection stays open until so many more have been made, which gives the node time to read it. */
+    private static final int OPEN_CONNECTIONS = 1000;
     /** The header of a TLS handshake record that the rest of the noise fills. */
     private static final byte[] TLS_HEADER = {22, 3, 1, (NOISE_BYTES - 5) >> 8, (byte) (NOISE_BYTES - 5)};
 
-    public static void main(String[] args) {
-        long gapNanos = SENDERS * 1_000_000_000L / Long.parseLong(args[0]);
-        long seconds = Long.parseLong(args[1]);
-        List<InetSocketAddress> ports = Arrays.stream(args).skip(2)
-                .map(address -> new InetSocketAddress("127.0.0.1", Integer.parseInt(address.split(":")[1]))).toList();
-        long start = System.nanoTime();
-        long end = start + seconds * 1_000_000_000L;
-        LongAdder sent = new LongAdder();
-        try (var senders = Executors.newFixedThreadPool(SENDERS)) {
-            for (int i = 0; i < SENDERS; i++) {
-                senders.execute(() -> {
-                    for (long due = start; System.nanoTime() < end; due += gapNanos) {
-                        LockSupport.parkNanos(due - System.nanoTime());
-                        sent.add(send(ports.get(ThreadLocalRandom.current().nextInt(ports.size()))) ? 1 : 0);
-                    }
-                });
-            }
-        }
-        System.out.println(sent.sum() / seconds + "/s");
+    private final InetSocketAddress address;
+    private final Queue<SocketChannel> open = new ArrayDeque<>();
+    private final byte[] noise = new byte[NOISE_BYTES];
+
+    private Garbage(int port) {
+        address = new InetSocketAddress("127.0.0.1", port);
     }
 
-    private static boolean send(InetSocketAddress port) {
-        byte[] noise = new byte[NOISE_BYTES];
+    public static void main(String[] args) throws InterruptedException {
+        System.out.println(Volleys.parse(List.of(args)).fire(Garbage::new));
+    }
+
+    @Override
+    public boolean send() {
         ThreadLocalRandom.current().nextBytes(noise);
         if (ThreadLocalRandom.current().nextBoolean()) {
             System.arraycopy(TLS_HEADER, 0, noise, 0, TLS_HEADER.length);
         }
-        boolean written = false;
-        try (Socket socket = new Socket()) {
+        keepOpen(OPEN_CONNECTIONS);
+        try {
+            SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET);
+            open.add(socket);
             // A reset leaves no socket in TIME_WAIT, which would use up the machine's ports.
-            socket.setSoLinger(true, 0);
-            socket.setSoTimeout(TIMEOUT_MILLIS);
-            socket.connect(port, TIMEOUT_MILLIS);
-            socket.getOutputStream().write(noise);
-            written = true;
-            socket.getInputStream().read();
-        } catch (IOException hungUp) {
-            // As it should.
+            socket.setOption(StandardSocketOptions.SO_LINGER, 0).configureBlocking(false);
+            // On loopback a connection is made at once, unless the port's queue is full.
+            return (socket.connect(address) || socket.finishConnect()) && socket.write(ByteBuffer.wrap(noise)) > 0;
+        } catch (IOException hungUpFirst) {
+            return true;
         }
-        return written;
+    }
+
+    @Override
+    public void close() {
+        keepOpen(0);
+    }
+
+    private void keepOpen(int connections) {
+        try {
+            while (open.size() > connections) {
+                open.remove().close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -1,41 +1,58 @@
-# What hostile traffic at the rate of CAPACITY costs. The real load offers twice that unless a rate is given, so what
-# each line serves is all that the cluster can. The first and last lines have no attacker.
+# What hostile traffic costs a saturated cluster. The load offers twice CAPACITY unless a rate is given, and the attacker
+# sends as much as the cluster serves. It stands for another machine, so it has the last fifth of the cores to itself.
 
-# besieged ATTACK...: a line for each. attack_NAME sends until the load ends, and prints how much it sent.
+volley_seconds=3
+cores=$(nproc)
+first_hostile_core=$((cores - (cores + 4) / 5))
+
+pin() { taskset -pc "$1" "$BASHPID" >/dev/null; }
+
+cluster_beside_attacker() {
+    pin "0-$((first_hostile_core - 1))"
+    new_cluster 5
+}
+
+# besieged ATTACK...: a line for each, from one load in which quiet spells and volleys take turns.
+# attack_NAME takes the arguments of Volleys.java, and prints how much it sent.
 besieged() {
-    local attack before sent
-    for attack in none "$@" none; do
+    local offered=${rate:-$((2 * CAPACITY))} volleys=$(((MEASURE / volley_seconds - 1) / 2)) attack served before sent
+    ((volleys > 0)) || { echo "bench: $name needs a MEASURE of $((3 * volley_seconds)) or more" >&2 && return 1; }
+    schedule
+    MEASURE=$((2 * volley_seconds)) standard_load warm "$offered"
+    await_loads
+    served=$(jq '[.timeline[].appends] | sort | .[length / 2]' "$work/warm.json")
+    for attack; do
         schedule
-        standard_load "$attack" "${rate:-$((2 * CAPACITY))}"
+        standard_load "$attack" "$offered"
         before=$(refused_by_nodes)
-        at -3
-        sent=$("attack_$attack")
+        sent=$(pin "$first_hostile_core-$((cores - 1))" && "attack_$attack" "$served" "$zero" "$volley_seconds" "$volleys")
         await_loads
-        report "$attack" "sent $sent, counted as refused $(($(refused_by_nodes) - before))"
+        jq -r --arg name "$name/$attack" --argjson offered "$offered" --argjson length "$volley_seconds" \
+            --argjson volleys "$volleys" --argjson sent "$sent" --argjson refused $(($(refused_by_nodes) - before)) \
+            -f "$bench/siege.jq" "$work/$attack.json"
     done
-}
-
-attack_none() { echo 0; }
-
-# Strangers connect to the peer ports and send noise. A node hangs up on each, so the rate counts connections.
-scenario_garbage() {
-    use_cluster
-    besieged noise
-}
-
-attack_noise() { "$(jdk)/bin/java" "$bench/Garbage.java" "$CAPACITY" $((MEASURE + 2)) $(jq -r '.nodes[].peer' "$cluster/cluster.json"); }
-
-# Node 5 is stopped, and its keys send the others made-up entries.
-scenario_forgeries() {
-    use_cluster
-    kill_node 5
-    besieged unsealed sealed
     discard_cluster
 }
 
-attack_unsealed() { forge unsealed; }
-attack_sealed() { forge sealed; }
-forge() { tool Forgeries "$cluster/node-5/node.conf" "$1" "$SHARDS" "$CAPACITY" $((MEASURE + 2)) $(seq "$PORT" 3 $((PORT + 9))); }
+# Strangers connect to the peer ports and send noise. A node hangs up on each, so the rate counts connections.
+scenario_garbage() {
+    cluster_beside_attacker
+    besieged noise
+}
+
+attack_noise() { tool Garbage "$@" $(seq "$PORT" 3 $((PORT + 12))); }
+
+# Node 5 is stopped, and its keys send the others made-up entries.
+scenario_forgeries() {
+    cluster_beside_attacker
+    kill_node 5
+    besieged unsealed sealed garbled
+}
+
+attack_unsealed() { forge unsealed "$@"; }
+attack_sealed() { forge sealed "$@"; }
+attack_garbled() { forge garbled "$@"; }
+forge() { tool Forgeries "$cluster/node-5/node.conf" "$1" "$SHARDS" "${@:2}" $(seq "$PORT" 3 $((PORT + 9))); }
 
 refused_by_nodes() {
     for node in 1 2 3 4 5; do get "$node" /metrics || true; done |

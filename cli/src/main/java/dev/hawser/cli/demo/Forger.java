@@ -41,7 +41,7 @@ final class Forger implements AutoCloseable {
         Seal seal = new Signer(cluster, keys.signer().enrolment(), SigningKey.generate(random)).seal(entry.hash());
         Frame frame = new Frame(cluster,
                 List.of(new Message.Append(shard, end.term(), List.of(new Run(List.of(entry), seal)))));
-        StolenLink.open(loop.next(), keys, follower.peer()).send(frame);
+        StolenLink.open(loop.next(), keys, follower.peer()).send(frame::write);
     }
 
     @Override

@@ -41,8 +41,8 @@ public final class StolenLink extends Framed<Consumer<WireWriter>> {
         return Sockets.dial(loop, keys.dialPeer(), address, DIAL_MILLIS, StolenLink::new).join().greeted.join();
     }
 
-    public void send(Frame frame) {
-        enqueue(frame::write);
+    public void send(Consumer<WireWriter> frame) {
+        enqueue(frame);
     }
 
     @Override
