@@ -130,6 +130,11 @@ public final class Engine {
         return inbound.waitingBytes() > bound || loop.store.backlogBytes() > bound;
     }
 
+    /** While this is true, the transport should drop that peer's frames: too many have been checked in vain. */
+    public boolean rationed(Peer from) {
+        return inbound.rationed(from);
+    }
+
     /** A data lane to the node has opened. */
     public void linked(int node) {
         loop.post(() -> vouching.show(node));

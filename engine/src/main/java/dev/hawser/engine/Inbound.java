@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.protocol.gate.Gate;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.gate.Ration;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.gate.Verified;
 import dev.hawser.protocol.message.Message;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     private final Loop loop;
     private final Gate gate;
+    private final Ration ration;
     private final ShardSet shards;
     private final CatchUp catchUp;
     private final DirectorySync sync;
@@ -28,7 +30,8 @@ final class Inbound {
         this.sync = sync;
         this.desk = desk;
         loop = shards.loop;
-        gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections());
+        ration = new Ration(loop.platform::nanos);
+        gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections(), ration);
     }
 
     void receive(Peer from, ByteBuffer frame) {
@@ -44,6 +47,10 @@ final class Inbound {
         if (!passed.isEmpty() && loop.settings.frugal()) {
             loop.platform.wake();
         }
+    }
+
+    boolean rationed(Peer from) {
+        return ration.isSpent(from);
     }
 
     long waitingBytes() {
@@ -81,6 +88,7 @@ final class Inbound {
                 : route(from.node(), verified);
         if (rejection != null) {
             loop.counters.rejections().count(from.node(), rejection);
+            ration.refused(from, rejection, verified.costSignature());
         }
         loop.runDeferred();
     }

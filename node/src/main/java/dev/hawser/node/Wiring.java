@@ -152,6 +152,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public boolean rationed(Peer from) {
+        return engine.rationed(from);
+    }
+
+    @Override
     public void linked(int node) {
         engine.linked(node);
     }

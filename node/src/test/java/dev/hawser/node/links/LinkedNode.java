@@ -74,6 +74,11 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
+    public boolean rationed(Peer from) {
+        return false;
+    }
+
+    @Override
     public void linked(int node) {
         linkings.incrementAndGet();
     }

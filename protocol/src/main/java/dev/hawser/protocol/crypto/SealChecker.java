@@ -19,6 +19,7 @@ public final class SealChecker {
 
         private final @Nullable Branch[] byLevel = new Branch[Seal.MAX_DEPTH];
         private @Nullable Checked last;
+        private long signaturesChecked;
 
         @Override
         public Hash of(int level, Hash left, Hash right) {
@@ -59,6 +60,7 @@ public final class SealChecker {
         }
         Hash digest = CheckedSeals.digest(root, seal);
         if (!checked.contains(digest)) {
+            seen.signaturesChecked++;
             VerifyingKey.Verifier verifier = verifier(seal.signer());
             if (verifier == null
                     || !verifier.signed(Seal.signedDigest(cluster, seal.signer(), root), seal.signature())) {
@@ -68,6 +70,11 @@ public final class SealChecker {
         }
         seen.last = new Checked(root, seal.signer(), seal.signature());
         return true;
+    }
+
+    /** How many signatures the calling thread has had to check, because they were not remembered. */
+    public long signaturesChecked() {
+        return recent.get().signaturesChecked;
     }
 
     private VerifyingKey.@Nullable Verifier verifier(Enrolment enrolment) {

@@ -51,12 +51,14 @@ public final class Gate {
     private final Membership membership;
     private final Proofs proofs;
     private final Rejections rejections;
+    private final Ration ration;
 
-    public Gate(int self, Membership membership, Proofs proofs, Rejections rejections) {
+    public Gate(int self, Membership membership, Proofs proofs, Rejections rejections, Ration ration) {
         this.self = self;
         this.membership = membership;
         this.proofs = proofs;
         this.rejections = rejections;
+        this.ration = ration;
     }
 
     /** Returns the frame's messages that pass, and counts the others. */
@@ -76,11 +78,14 @@ public final class Gate {
         Shared shared = sharedWith(from.node());
         List<Verified> passed = new ArrayList<>(frame.messages().size());
         for (Message message : frame.messages()) {
+            long checkedBefore = proofs.signaturesChecked();
             Rejection rejection = check(from.node(), message, shared);
+            boolean costSignature = proofs.signaturesChecked() != checkedBefore;
             if (rejection == null) {
-                passed.add(new Verified(from, message));
+                passed.add(new Verified(from, message, costSignature));
             } else {
                 rejections.count(from.node(), rejection);
+                ration.refused(from, rejection, costSignature);
             }
         }
         return passed;

@@ -44,6 +44,10 @@ public final class Proofs {
         return verifies(seal, statement) ? null : Rejection.BAD_SIGNATURE;
     }
 
+    long signaturesChecked() {
+        return seals.signaturesChecked();
+    }
+
     public boolean isRetired(Seal seal) {
         return seal.signer().rank() < membership.keyFloor(seal.node());
     }

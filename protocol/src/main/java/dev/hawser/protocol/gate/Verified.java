@@ -6,10 +6,12 @@ import dev.hawser.protocol.message.Message;
 public final class Verified {
     private final Peer from;
     private final Message message;
+    private final boolean costSignature;
 
-    Verified(Peer from, Message message) {
+    Verified(Peer from, Message message, boolean costSignature) {
         this.from = from;
         this.message = message;
+        this.costSignature = costSignature;
     }
 
     public Peer from() {
@@ -18,5 +20,10 @@ public final class Verified {
 
     public Message message() {
         return message;
+    }
+
+    /** Whether the gate checked a signature for it that no earlier message had paid for. */
+    public boolean costSignature() {
+        return costSignature;
     }
 }
