@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Sends 2 KB of noise on each of many connections, without waiting for an answer: {@code Garbage VOLLEYS...} */
+/**
+ * Sends 2 KB of noise on each of many connections, without waiting for an answer: {@code Garbage noise|handshakes
+ * VOLLEYS...} A handshake's noise starts as TLS does.
+ */
 final class Garbage implements Volleys.Sender {
     private static final int NOISE_BYTES = 2048;
     /** A connection stays open until so many more have been made, which gives the node time to read it. */
@@ -21,20 +24,25 @@ final class Garbage implements Volleys.Sender {
     private final InetSocketAddress address;
     private final Queue<SocketChannel> open = new ArrayDeque<>();
     private final byte[] noise = new byte[NOISE_BYTES];
+    private final boolean handshakes;
 
-    private Garbage(int port) {
+    private Garbage(int port, boolean handshakes) {
+        this.handshakes = handshakes;
         address = new InetSocketAddress("127.0.0.1", port);
     }
 
     public static void main(String[] args) throws InterruptedException {
-        System.out.println(Volleys.parse(List.of(args)).fire(Garbage::new));
+        Volleys volleys = Volleys.parse(List.of(args).subList(1, args.length));
+        System.out.println(volleys.fire(port -> new Garbage(port, args[0].equals("handshakes"))));
     }
 
     @Override
     public boolean send() {
         ThreadLocalRandom.current().nextBytes(noise);
-        if (ThreadLocalRandom.current().nextBoolean()) {
+        if (handshakes) {
             System.arraycopy(TLS_HEADER, 0, noise, 0, TLS_HEADER.length);
+        } else {
+            noise[0] = 0;
         }
         keepOpen(OPEN_CONNECTIONS);
         try {

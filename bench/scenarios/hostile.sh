@@ -37,10 +37,12 @@ besieged() {
 # Strangers connect to the peer ports and send noise. A node hangs up on each, so the rate counts connections.
 scenario_garbage() {
     cluster_beside_attacker
-    besieged noise
+    besieged noise handshakes
 }
 
-attack_noise() { tool Garbage "$@" $(seq "$PORT" 3 $((PORT + 12))); }
+attack_noise() { garble noise "$@"; }
+attack_handshakes() { garble handshakes "$@"; }
+garble() { tool Garbage "$@" $(seq "$PORT" 3 $((PORT + 12))); }
 
 # Node 5 is stopped, and its keys send the others made-up entries.
 scenario_forgeries() {
