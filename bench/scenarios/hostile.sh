@@ -58,5 +58,5 @@ forge() { tool Forgeries "$cluster/node-5/node.conf" "$1" "$SHARDS" "${@:2}" $(s
 
 refused_by_nodes() {
     for node in 1 2 3 4 5; do get "$node" /metrics || true; done |
-        awk '/^hawser_(connections_refused_total|frames_rejected_by_sender_total.*sender="5")/ { sum += $NF } END { printf "%.0f\n", sum }'
+        awk '/^hawser_(connections_refused_total|frames_rationed_total|frames_rejected_by_sender_total.*sender="5")/ { sum += $NF } END { printf "%.0f\n", sum }'
 }

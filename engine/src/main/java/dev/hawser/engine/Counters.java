@@ -15,7 +15,9 @@ public final class Counters {
         /** Appends that this node led to a commit. */
         APPENDS, DUPLICATES, READS, FEED_PAGES,
         /** Entries written to this node's log, as leader or follower. */
-        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, ELECTIONS_WON, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS
+        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, ELECTIONS_WON, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS,
+        /** Peers' frames dropped unread. */
+        FRAMES_RATIONED
     }
 
     private final Map<Kind, LongAdder> counts = new EnumMap<>(Kind.class);

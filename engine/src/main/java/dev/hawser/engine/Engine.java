@@ -124,15 +124,15 @@ public final class Engine {
         inbound.receive(from, frame);
     }
 
+    /** The same, but drops the frame unread if too many signatures from that key have been checked in vain. */
+    public void offer(Peer from, ByteBuffer frame) {
+        inbound.offer(from, frame);
+    }
+
     /** While this is true, the transport should stop reading peers' frames. */
     public boolean backlogged() {
         long bound = loop.settings.queueBytes();
         return inbound.waitingBytes() > bound || loop.store.backlogBytes() > bound;
-    }
-
-    /** While this is true, the transport should drop that peer's frames: too many have been checked in vain. */
-    public boolean rationed(Peer from) {
-        return inbound.rationed(from);
     }
 
     /** A data lane to the node has opened. */

@@ -34,6 +34,14 @@ final class Inbound {
         gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections(), ration);
     }
 
+    void offer(Peer from, ByteBuffer frame) {
+        if (ration.isSpent(from)) {
+            loop.counters.add(Counters.Kind.FRAMES_RATIONED, 1);
+        } else {
+            receive(from, frame);
+        }
+    }
+
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
         List<Verified> passed = gate.admit(from, frame);
@@ -47,10 +55,6 @@ final class Inbound {
         if (!passed.isEmpty() && loop.settings.frugal()) {
             loop.platform.wake();
         }
-    }
-
-    boolean rationed(Peer from) {
-        return ration.isSpent(from);
     }
 
     long waitingBytes() {

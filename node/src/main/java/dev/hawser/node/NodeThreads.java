@@ -18,7 +18,6 @@ public final class NodeThreads implements AutoCloseable {
     private final EventLoopGroup network;
     private final EventLoopGroup links;
     private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
-    private final EventLoopGroup door = Sockets.loops("hawser-door", 1);
     private final EventLoopGroup engines;
     private final ExecutorService logWriters;
     private final ExecutorService housekeeping;
@@ -63,11 +62,6 @@ public final class NodeThreads implements AutoCloseable {
         return links;
     }
 
-    /** For the peer port's handshakes, so that no crowd of strangers there delays a client. */
-    EventLoopGroup door() {
-        return door;
-    }
-
     EventLoop pulses() {
         return pulses.next();
     }
@@ -97,7 +91,7 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
-        Stream.of(engines, network, links, door, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }

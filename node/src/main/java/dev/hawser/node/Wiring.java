@@ -47,7 +47,7 @@ final class Wiring implements Platform, LinkHost {
         links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
                 settings.pulseMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
-                threads.door(), threads.links(), threads.pulses());
+                threads.network(), threads.links(), threads.pulses());
         firstBoot = Files.exists(config.bundle().firstBoot());
         try {
             engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
@@ -143,17 +143,12 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public void receive(Peer from, ByteBuffer frame) {
-        engine.receive(from, frame);
+        engine.offer(from, frame);
     }
 
     @Override
     public boolean backlogged() {
         return engine.backlogged();
-    }
-
-    @Override
-    public boolean rationed(Peer from) {
-        return engine.rationed(from);
     }
 
     @Override

@@ -46,7 +46,7 @@ public final class Acceptor implements AutoCloseable {
         this.maxConnections = maxConnections;
         this.opened = opened;
         this.refused = refused;
-        listening = Sockets.listen(loops, what, address, new ChannelInitializer<>() {
+        listening = Sockets.listen(loops, what, address, this::welcomes, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 open.add(channel);
@@ -57,6 +57,18 @@ public final class Acceptor implements AutoCloseable {
                 }
             }
         });
+    }
+
+    private boolean welcomes(Channel channel) {
+        boolean spent = budget.isSpent(sourceOf(channel), System.nanoTime());
+        if (spent) {
+            refused.accept(Refusal.HANDSHAKE_RATE);
+        }
+        return !spent;
+    }
+
+    private static InetAddress sourceOf(Channel channel) {
+        return ((InetSocketAddress) channel.remoteAddress()).getAddress();
     }
 
     public int port() {
@@ -80,7 +92,7 @@ public final class Acceptor implements AutoCloseable {
 
         Stranger(Channel channel) {
             this.channel = channel;
-            source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+            source = sourceOf(channel);
             deadline = channel.eventLoop().schedule(() -> refuse(Refusal.HANDSHAKE_TIMEOUT), Sockets.HANDSHAKE_MILLIS,
                     TimeUnit.MILLISECONDS);
         }

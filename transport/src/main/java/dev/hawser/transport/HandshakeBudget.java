@@ -31,11 +31,15 @@ public final class HandshakeBudget {
         private long filledAt;
         private boolean used;
 
-        boolean take(long now) {
+        boolean isEmpty(long now) {
             give(used ? now - filledAt : 0);
             used = true;
             filledAt = now;
-            if (creditNanos < NANOS_EACH) {
+            return creditNanos < NANOS_EACH;
+        }
+
+        boolean take(long now) {
+            if (isEmpty(now)) {
                 return false;
             }
             creditNanos -= NANOS_EACH;
@@ -51,6 +55,11 @@ public final class HandshakeBudget {
     private final Map<Waiter, Bucket> shaking = new LinkedHashMap<>();
     private final Bucket strangers = new Bucket();
     private final Map<InetAddress, Bucket> known = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Whether a handshake from that host would be refused now. */
+    synchronized boolean isSpent(InetAddress source, long now) {
+        return known.getOrDefault(source, strangers).isEmpty(now);
+    }
 
     void arrived(Waiter waiter) {
         Waiter evicted = null;

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -70,6 +71,23 @@ public final class Sockets {
     /** Binds a port, or throws an error that names it and the cause. */
     public static Channel listen(EventLoopGroup loops, String what, String address, ChannelHandler child)
             throws IOException {
+        return listen(loops, what, address, channel -> true, child);
+    }
+
+    /** A connection that is not {@code welcome} is closed before it has cost a thread's wake-up, a timer or a read. */
+    static Channel listen(EventLoopGroup loops, String what, String address, Predicate<Channel> welcome,
+            ChannelHandler child) throws IOException {
+        ChannelHandler screen = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+                Channel channel = (Channel) accepted;
+                if (welcome.test(channel)) {
+                    context.fireChannelRead(channel);
+                } else {
+                    channel.unsafe().closeForcibly();
+                }
+            }
+        };
         InetSocketAddress local = Addresses.resolve(address);
         String failure = "cannot listen for " + what + " on " + address + ": ";
         if (local.isUnresolved()) {
@@ -79,7 +97,8 @@ public final class Sockets {
                 ? EpollServerSocketChannel.class
                 : NioServerSocketChannel.class;
         ChannelFuture bound = new ServerBootstrap().group(loops).channel(type).option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true).childHandler(child).bind(local).awaitUninterruptibly();
+                .childOption(ChannelOption.TCP_NODELAY, true).handler(screen).childHandler(child).bind(local)
+                .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             throw new IOException(failure + bound.cause().getMessage()
                     + "; stop the process that holds the port, or configure another address", bound.cause());

@@ -35,6 +35,8 @@ class HandshakeBudgetTest {
         assertTrue(succeed(1));
         IntStream.range(0, 1000).forEach(i -> fail(2 + i % 200, 0));
         assertFalse(succeed(2));
+        assertTrue(budget.isSpent(new Caller(2).source(), 0));
+        assertFalse(budget.isSpent(new Caller(1).source(), 0));
         assertTrue(succeed(1));
     }
 

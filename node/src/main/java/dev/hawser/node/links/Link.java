@@ -142,14 +142,6 @@ final class Link extends Framed<Consumer<WireWriter>> {
         loop().execute(() -> channel.config().setAutoRead(true));
     }
 
-    private void resumeWithinRation() {
-        if (host.rationed(peer) && isOpen()) {
-            loop().schedule(this::resumeWithinRation, 10, TimeUnit.MILLISECONDS);
-        } else {
-            resume();
-        }
-    }
-
     @Override
     protected void sent() {
         if (roomAwaited.get() && roomy() && roomAwaited.getAndSet(false)) {
@@ -193,9 +185,6 @@ final class Link extends Framed<Consumer<WireWriter>> {
             if (host.backlogged() && !paused()) {
                 channel.config().setAutoRead(false);
                 links.paused(this);
-            } else if (host.rationed(peer) && !paused()) {
-                channel.config().setAutoRead(false);
-                resumeWithinRation();
             }
         }
     }

@@ -12,9 +12,6 @@ public interface LinkHost {
     /** While true, data lanes are not read. Call {@link PeerLinks#resume()} after anything that may clear it. */
     boolean backlogged();
 
-    /** While true, that peer's data lane is not read. */
-    boolean rationed(Peer from);
-
     /** A data lane has opened, or frames to that node were lost. */
     void linked(int node);
 

@@ -74,11 +74,6 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
-    public boolean rationed(Peer from) {
-        return false;
-    }
-
-    @Override
     public void linked(int node) {
         linkings.incrementAndGet();
     }

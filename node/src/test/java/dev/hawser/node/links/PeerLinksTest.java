@@ -28,6 +28,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -283,6 +284,39 @@ class PeerLinksTest {
         until("each kind is counted", () -> one.refusals.count(Refusal.NOT_TLS) == 50
                 && one.refusals.count(Refusal.BAD_HANDSHAKE) == 50
                 && one.refusals.count(Refusal.TOO_MANY_CONNECTIONS) > 0);
+    }
+
+    @Test
+    void aHostThatHasSpentItsHandshakesIsRefusedBeforeItSpeaksAndKeepsItsLinks() throws IOException {
+        LinkedNode one = start(1);
+        LinkedNode two = start(2);
+        link(two, one);
+        // The rate refills meanwhile, so a silent connection may need several tries to find it spent.
+        boolean refusedWhileSilent = false;
+        for (int i = 0; i < 1000 && !refusedWhileSilent; i++) {
+            for (int failure = 0; failure < 5; failure++) {
+                failHandshake(one);
+            }
+            try (Socket silent = new Socket()) {
+                long before = one.refusals.count(Refusal.HANDSHAKE_RATE);
+                silent.connect(Addresses.resolve(one.address));
+                awaitPulses(1, one);
+                refusedWhileSilent = one.refusals.count(Refusal.HANDSHAKE_RATE) > before;
+            }
+        }
+        assertTrue(refusedWhileSilent);
+        assertEquals(0, one.losses.get() + two.losses.get());
+    }
+
+    /** Returns once the node has hung up. */
+    private static void failHandshake(LinkedNode target) throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.connect(Addresses.resolve(target.address));
+            socket.getOutputStream().write(new byte[]{22, 3, 3, 0, 4, 9, 0, 0, 0});
+            socket.getInputStream().readAllBytes();
+        } catch (SocketException reset) {
+            // That is a hang-up too.
+        }
     }
 
     private void dial(LinkedNode target, TlsKey key, Refusal expected, byte[] bytes) {

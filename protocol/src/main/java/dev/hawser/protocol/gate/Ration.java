@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
  * Thread-safe.
  */
 public final class Ration {
-    static final int PER_SECOND = 2000;
+    public static final int PER_SECOND = 2000;
     /** Room for two messages of old entries, each under a seal of its own, for each of 4,096 shards. */
-    static final int BURST = 8192;
+    public static final int BURST = 8192;
     private static final long NANOS_EACH = 1_000_000_000 / PER_SECOND;
 
     /** When each key that has wasted anything will have its whole burst again. */

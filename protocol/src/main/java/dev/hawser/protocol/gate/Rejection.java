@@ -35,9 +35,7 @@ public enum Rejection {
     /** A chain that contradicts entries which it has no right to replace. */
     CONFLICT,
     /** A second entry for one term and index, or anything more from the key that signed it. */
-    EQUIVOCATION,
-    /** A whole frame, dropped unread because its sender has spent its {@link Ration}. */
-    RATIONED;
+    EQUIVOCATION;
 
     public String code() {
         return name().toLowerCase(Locale.ROOT);
