@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
     String key();
 
-    void write(WireWriter out);
+    /** Writes the request with {@code shown} in place of its key. */
+    void write(WireWriter out, String shown);
+
+    default void write(WireWriter out) {
+        write(out, key());
+    }
 
     /** Answered by {@link Reply.Appended}, at the shard's leader. */
     record Append(String key, String tenant, String stream, long expectedVersion, List<Event> events)
@@ -19,8 +24,9 @@ public sealed interface Request {
         public static final long ANY_VERSION = -1;
 
         @Override
-        public void write(WireWriter out) {
-            out.u8(0).string(key).string(tenant).string(stream).number(expectedVersion + 1).list(events, Event::write);
+        public void write(WireWriter out, String shown) {
+            out.u8(0).string(shown).string(tenant).string(stream).number(expectedVersion + 1).list(events,
+                    Event::write);
         }
     }
 
@@ -32,8 +38,8 @@ public sealed interface Request {
     record Read(String key, String tenant, String stream, long from, int limit, boolean backward,
             @Nullable String token) implements Request {
         @Override
-        public void write(WireWriter out) {
-            out.u8(1).string(key).string(tenant).string(stream).number(from).number(limit).bool(backward)
+        public void write(WireWriter out, String shown) {
+            out.u8(1).string(shown).string(tenant).string(stream).number(from).number(limit).bool(backward)
                     .optional(token, (text, to) -> to.string(text));
         }
     }
@@ -48,8 +54,8 @@ public sealed interface Request {
     record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
             int waitMillis) implements Request {
         @Override
-        public void write(WireWriter out) {
-            out.u8(2).string(key).optional(tenant, (text, to) -> to.string(text))
+        public void write(WireWriter out, String shown) {
+            out.u8(2).string(shown).optional(tenant, (text, to) -> to.string(text))
                     .optional(stream, (text, to) -> to.string(text))
                     .number(shard).number(after).number(limit).number(waitMillis);
         }
@@ -58,8 +64,8 @@ public sealed interface Request {
     /** Answered by {@link Reply.Located}, at any node. */
     record Locate(String key, String tenant) implements Request {
         @Override
-        public void write(WireWriter out) {
-            out.u8(3).string(key).string(tenant);
+        public void write(WireWriter out, String shown) {
+            out.u8(3).string(shown).string(tenant);
         }
     }
 
@@ -69,8 +75,8 @@ public sealed interface Request {
         public static final Routes KEYLESS = new Routes("");
 
         @Override
-        public void write(WireWriter out) {
-            out.u8(4).string(key);
+        public void write(WireWriter out, String shown) {
+            out.u8(4).string(shown);
         }
     }
 
@@ -92,8 +98,8 @@ public sealed interface Request {
         }
 
         @Override
-        public void write(WireWriter out) {
-            out.u8(5).string(key).string(operation).bytes(body);
+        public void write(WireWriter out, String shown) {
+            out.u8(5).string(shown).string(operation).bytes(body);
         }
     }
 

@@ -68,7 +68,7 @@ public final class HawserClient implements AutoCloseable {
 
     private static HawserClient open(String cluster, List<String> seeds, boolean wary, Supplier<SslContext> tls,
             ClientOptions options) {
-        Shared shared = new Shared(cluster, seeds, wary, tls, options, new Locations(), new AtomicLong());
+        Shared shared = new Shared(cluster, seeds, wary, tls, options, new Locations(), new Passes(), new AtomicLong());
         return new HawserClient(new Lanes(shared), "", options.timeout().toNanos(), 0);
     }
 

@@ -50,6 +50,7 @@ final class Link implements NodeConnection.Listener {
 
     final String address;
     private final Dialler dialler;
+    private final Passes passes;
     private final Observer observer;
     private final Executor loop;
     private final List<Call> awaitingConnection = new ArrayList<>();
@@ -70,10 +71,11 @@ final class Link implements NodeConnection.Listener {
     private long overdueAt;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
-    Link(int node, String address, Dialler dialler, Observer observer, Executor loop) {
+    Link(int node, String address, Dialler dialler, Passes passes, Observer observer, Executor loop) {
         this.node = node;
         this.address = address;
         this.dialler = dialler;
+        this.passes = passes;
         this.observer = observer;
         this.loop = loop;
     }
@@ -126,7 +128,7 @@ final class Link implements NodeConnection.Listener {
             call.attempts++;
             unanswered.put(call.id, call);
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
-            open.send(call.id, call.request);
+            open.send(call.id, call.request, passes.toShow(call.request.key(), open.node()));
         }
     }
 

@@ -1,9 +1,7 @@
 package dev.hawser.client;
 
+import dev.hawser.api.Memo;
 import dev.hawser.api.ShardRange;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Locations {
     record Name(String key, String tenant) {}
 
-    private static final int CAPACITY = 250_000;
-
-    private final Map<Name, ShardRange> known = new ConcurrentHashMap<>();
+    private final Memo<Name, ShardRange> known = new Memo<>();
 
     @Nullable
     ShardRange get(Name name) {
@@ -23,10 +19,6 @@ final class Locations {
     }
 
     void put(Name name, ShardRange shards) {
-        if (known.size() >= CAPACITY) {
-            // A miss costs one round trip, which is less than tracking use would cost every hit.
-            known.keySet().removeIf(old -> ThreadLocalRandom.current().nextInt(8) == 0);
-        }
         known.put(name, shards);
     }
 }

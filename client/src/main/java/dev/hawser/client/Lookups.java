@@ -50,7 +50,7 @@ final class Lookups {
         boolean due = source == null && call.startedAt - refreshedAt > ROUTINE_NANOS;
         // New routes can close a connection, which would leave an operation that is under way on it unknown.
         if (!topology.trusted() || (due && !call.repeatable())) {
-            await(routesFor(call), call);
+            await(topology.routesFor(call), call);
             return false;
         }
         if (due) {
@@ -66,10 +66,6 @@ final class Lookups {
             return place(call, feed.shard());
         }
         return true;
-    }
-
-    private Request routesFor(Call call) {
-        return shared.wary() ? Request.Routes.KEYLESS : new Request.Routes(call.request.key());
     }
 
     /** A node has newer routes than this lane. */
@@ -142,7 +138,7 @@ final class Lookups {
                 && shared.options().routes() == null) {
             refreshing = true;
             refreshedAt = now;
-            Request request = routesFor(cause);
+            Request request = topology.routesFor(cause);
             ask(request, node, () -> {
                 if (topology.witnesses.disputed()) {
                     ask(request, Call.ANOTHER_WITNESS, () -> refreshing = false);

@@ -11,5 +11,4 @@ import java.util.function.Supplier;
  * @param wary whether no key is shown until two nodes have given the same routes, since a seed may have been retired
  */
 record Shared(String cluster, List<String> seeds, boolean wary, Supplier<SslContext> tls, ClientOptions options,
-        Locations locations,
-        AtomicLong heldBytes) {}
+        Locations locations, Passes passes, AtomicLong heldBytes) {}

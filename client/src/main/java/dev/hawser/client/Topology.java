@@ -178,9 +178,12 @@ final class Topology {
 
     /** Whether the call can go to a node that the routes do not name, or before there are any. */
     boolean mayAskSeeds(Call call) {
-        return call.pinned == 0 && (shared.wary()
-                ? Request.Routes.KEYLESS.equals(call.request)
-                : call.request instanceof Request.Routes);
+        return call.pinned == 0 && call.request instanceof Request.Routes && call.request.equals(routesFor(call));
+    }
+
+    /** How to ask for routes on behalf of a call. */
+    Request routesFor(Call call) {
+        return shared.wary() ? Request.Routes.KEYLESS : new Request.Routes(call.request.key());
     }
 
     /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */
@@ -243,7 +246,7 @@ final class Topology {
     }
 
     private Link newLink(int node, String address) {
-        return new Link(node, address, this::dial, observer, loop);
+        return new Link(node, address, this::dial, shared.passes(), observer, loop);
     }
 
     private CompletableFuture<NodeConnection> dial(Link link) {

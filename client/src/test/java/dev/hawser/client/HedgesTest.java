@@ -17,7 +17,7 @@ class HedgesTest {
 
     private Call send(int limit, String token) {
         Call call = new Call(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, 0, reply -> {});
-        call.active = new Link(1, "", null, null, null);
+        call.active = new Link(1, "", null, null, null, null);
         call.attempts = 1;
         hedges.sent(call);
         return call;

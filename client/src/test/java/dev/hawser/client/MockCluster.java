@@ -62,7 +62,7 @@ final class MockCluster implements AutoCloseable {
 
         Node() throws IOException {
             useKey(1);
-            ClientPort port = new ClientPort((request, replyTo) -> {
+            ClientPort port = new ClientPort(shown -> (request, replyTo) -> {
                 seen.add(new Seen(id, request));
                 Reply reply = script.answer(id, request);
                 if (SILENCE.equals(reply)) {

@@ -1,77 +1,43 @@
 package dev.hawser.directory;
 
+import dev.hawser.api.Key;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.log.Id128;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.random.RandomGenerator;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The secret that a client presents. Its text also carries the directory version that issued it, so a node that is
- * behind can say so instead of calling a new key invalid. That version is known only after the order commits, so it is
- * outside the hash.
- */
-public final class BearerKey {
-    private static final String PREFIX = "hw_";
-    private static final int SECRET_BYTES = 24;
-    private static final int CHECKED_BYTES = SECRET_BYTES + Long.BYTES;
-    /** A multiple of three, so that Base64 has one spelling for it. */
-    private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
-    private static final int CHARS = PREFIX.length() + BYTES / 3 * 4;
-
-    private final byte[] secret;
-    private final long notBefore;
-
-    private BearerKey(byte[] secret, long notBefore) {
-        this.secret = secret;
-        this.notBefore = notBefore;
-    }
-
+/** A {@link Key} as the directory knows it. */
+public record BearerKey(Key key) {
+    /** A plain key, as older clusters issued. It cannot sign, so every node that it is used at sees it. */
     public static BearerKey generate(RandomGenerator random) {
-        byte[] secret = new byte[SECRET_BYTES];
+        byte[] secret = new byte[Key.PLAIN_BYTES];
         random.nextBytes(secret);
-        return new BearerKey(secret, 0);
+        return new BearerKey(Key.plain(secret));
     }
 
     /** Returns null unless the text is a well-formed key. */
     public static @Nullable BearerKey parse(String text) {
-        if (text.length() != CHARS || !text.startsWith(PREFIX)) {
-            return null;
-        }
-        ByteBuffer bytes;
-        try {
-            bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.substring(PREFIX.length())));
-        } catch (IllegalArgumentException notBase64) {
-            return null;
-        }
-        return bytes.capacity() == BYTES && bytes.getInt(CHECKED_BYTES) == checksum(bytes.array())
-                ? new BearerKey(Arrays.copyOf(bytes.array(), SECRET_BYTES), bytes.getLong(SECRET_BYTES))
-                : null;
+        Key key = Key.parse(text);
+        return key == null ? null : new BearerKey(key);
     }
 
     /** What the directory stores. */
     public Id128 hash() {
-        return Id128.of(Sha256.of(Domain.CREDENTIAL.begin().raw(secret)));
+        return hash(key.name());
+    }
+
+    /** The two kinds of name differ in length, so neither passes for the other. */
+    static Id128 hash(byte[] name) {
+        return Id128.of(Sha256.of(Domain.CREDENTIAL.begin().raw(name)));
     }
 
     public long notBefore() {
-        return notBefore;
+        return key.notBefore();
     }
 
-    /** The key as its holder gets it; {@code issuedAt} is the index of the order, or 0 for the genesis. */
+    /** See {@link Key#text}. */
     public String text(long issuedAt) {
-        ByteBuffer bytes = ByteBuffer.allocate(BYTES).put(secret).putLong(issuedAt);
-        bytes.putInt(checksum(bytes.array()));
-        return PREFIX + Base64.getUrlEncoder().encodeToString(bytes.array());
-    }
-
-    private static int checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, CHECKED_BYTES);
-        return (int) crc.getValue();
+        return key.text(issuedAt);
     }
 }

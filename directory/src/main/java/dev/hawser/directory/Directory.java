@@ -42,6 +42,7 @@ public final class Directory implements Membership {
     private final Genesis genesis;
     private final Ledger ledger;
     private final Proofs proofs;
+    private final Authenticator authenticator;
     private final AtomicLongArray changedAt;
     private volatile Position position;
     private volatile Reply.@Nullable Routes routes;
@@ -51,6 +52,7 @@ public final class Directory implements Membership {
         ledger = new Ledger(genesis);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
         proofs = new Proofs(this);
+        authenticator = new Authenticator(genesis.cluster(), ledger.accounts);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
@@ -154,21 +156,14 @@ public final class Directory implements Membership {
         return ledger.accounts.credentials.values();
     }
 
-    /** Returns null if the key is malformed, unknown or revoked. */
+    /** Returns null if the key or pass is malformed, unknown or revoked. It does not look at whom a pass is for. */
     public @Nullable Credential authenticate(String key) {
-        BearerKey bearer = BearerKey.parse(key);
-        if (bearer == null) {
-            return null;
-        }
-        Id128 hash = bearer.hash();
-        Credential found = ledger.accounts.credentials.get(hash.high());
-        return found != null && found.check() == hash.low() && found.access() != Access.REVOKED ? found : null;
+        return authenticator.authenticate(key);
     }
 
-    /** The version below which a node cannot know this key yet; 0 if the key is malformed. */
+    /** The version below which a node cannot know this key or pass yet; 0 if it is malformed. */
     public static long notBefore(String key) {
-        BearerKey bearer = BearerKey.parse(key);
-        return bearer == null ? 0 : bearer.notBefore();
+        return Authenticator.notBefore(key);
     }
 
     /** Null until the order has been applied or refused here. */

@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.AuthorityKey;
@@ -40,7 +41,7 @@ public final class ClusterFounder {
         }
         nodes.forEach(Authority::hostsOf);
         Authority authority = Authority.create();
-        BearerKey adminKey = BearerKey.generate(new SecureRandom());
+        BearerKey adminKey = new BearerKey(Passes.newKey(new SecureRandom()));
         Genesis genesis = Genesis.create(nodes, shards, replicas, setsPerNode,
                 AuthorityKey.first(authority.signingKey().publicKey(), Der.bytes(authority.ca())), adminKey.hash());
         byte[] encoded = genesis.encode();

@@ -31,12 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** One running node: its store, engine, links and ports. Several can live in one process. */
 public final class Node implements AutoCloseable {
     private static final int MAX_CLIENT_CONNECTIONS = 16_384;
     private static final int REVIEW_MINUTES = 4;
+    private static final int SWEEP_SECONDS = 12;
 
     /** What exists before the engine does. */
     record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
@@ -106,7 +108,8 @@ public final class Node implements AutoCloseable {
         AdminOperations.register(this);
         ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
-        ClientPort port = new ClientPort(this::handle, config.memoryBytes() / 4, refusals());
+        ClientPort port = new ClientPort(shown -> new ClientDoor(engine().directory(), shown, this::dispatch),
+                config.memoryBytes() / 4, refusals());
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
                 MAX_CLIENT_CONNECTIONS, port::serve, refusals()));
         onClose(new HttpServer(this));
@@ -114,10 +117,26 @@ public final class Node implements AutoCloseable {
         Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
+        closeOldKeysConnections(port);
     }
 
-    /** Answers a request here, once, on any thread. */
+    /**
+     * A connection takes the passes for the key that it was opened under, which that key's thief may have collected.
+     * Clients in use leave by themselves within one period, so the rest are closed after the next.
+     */
+    private void closeOldKeysConnections(ClientPort port) {
+        AtomicLong rankBefore = new AtomicLong();
+        Future<?> sweeps = threads().network().scheduleWithFixedDelay(
+                () -> port.closeBelow(rankBefore.getAndSet(keys().rank())), 0, SWEEP_SECONDS, TimeUnit.SECONDS);
+        onClose(() -> sweeps.cancel(false));
+    }
+
+    /** Answers a request that did not come by the client port: here, once, on any thread. */
     public void handle(Request request, Consumer<Reply> reply) {
+        new ClientDoor(engine().directory(), null, this::dispatch).accept(request, reply);
+    }
+
+    private void dispatch(Request request, Consumer<Reply> reply) {
         switch (request) {
             case Request.Append _ -> wiring.engine.handle(request, latencies().appends().until(reply));
             case Request.Read _ -> wiring.engine.handle(request, latencies().reads().until(reply));

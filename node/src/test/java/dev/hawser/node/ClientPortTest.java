@@ -67,7 +67,8 @@ class ClientPortTest implements NodeConnection.Listener {
         trust = new KnownTrust(keysFolder, cluster.genesis().cluster());
         keys = new KeyRing(keysFolder, cluster.genesis().cluster(), 1, trust);
         port = new ClientPort(
-                (request, reply) -> held.add(() -> reply.accept(new Reply.Appended(1, request.key(), false))), 16 << 20,
+                _ -> (request, reply) -> held.add(() -> reply.accept(new Reply.Appended(1, request.key(), false))),
+                16 << 20,
                 refusals);
         acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
                 refusals);
@@ -109,7 +110,7 @@ class ClientPortTest implements NodeConnection.Listener {
         List<WeakReference<Reply>> made = new ArrayList<>();
         CompletableFuture<Long> kept = new CompletableFuture<>();
         // It answers on the connection's own thread, so nothing is sent until it has answered all of one frame.
-        port = new ClientPort((_, reply) -> {
+        port = new ClientPort(_ -> (_, reply) -> {
             Reply page = new Reply.Page(
                     List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", new byte[1 << 20]))), 0, 1, "", 1);
             made.add(new WeakReference<>(page));

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of its clients' connections. See {@link NodeConnection} for the protocol. */
@@ -26,7 +27,7 @@ public final class ClientPort {
     private static final int EVENT_OVERHEAD_BYTES = 256;
     private static final int SMALL_PAGE_BYTES = 16 << 10;
 
-    private final BiConsumer<Request, Consumer<Reply>> handler;
+    private final Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> handlers;
     private final Consumer<Refusal> refused;
     private final long budgetBytes;
     private final AtomicLong heldBytes = new AtomicLong();
@@ -35,21 +36,28 @@ public final class ClientPort {
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
     /**
-     * @param handler replies exactly once, on any thread
+     * @param handlers gives a connection's handler, from the certificate that this end showed on it. A handler replies
+     *     exactly once, on any thread.
      * @param budgetBytes bounds the unanswered requests of all connections, of which one may take half; and, as much
      *     again, their incomplete frames and unsent replies; and, as much again, pages not yet encoded
      */
-    public ClientPort(BiConsumer<Request, Consumer<Reply>> handler, long budgetBytes, Consumer<Refusal> refused) {
-        this.handler = handler;
+    public ClientPort(Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> handlers, long budgetBytes,
+            Consumer<Refusal> refused) {
+        this.handlers = handlers;
         this.refused = refused;
         this.budgetBytes = Math.max(budgetBytes, 4L * NodeConnection.MAX_REQUEST_FRAME_BYTES);
     }
 
     /** Serves a connection. Call it on the connection's event loop. */
     public void serve(Sockets.Secured secured) {
-        Session session = new Session(secured.channel());
+        Session session = new Session(secured.channel(), secured.local());
         sessions.add(session);
         session.attach(NodeConnection.MAX_REQUEST_FRAME_BYTES);
+    }
+
+    /** Closes the connections on which this end showed a key below this rank. */
+    public void closeBelow(long rank) {
+        sessions.stream().filter(session -> session.shownRank < rank).forEach(Session::close);
     }
 
     /** Closes the connections that have sat longest on buffers, so that a few stalled clients cannot starve the rest. */
@@ -85,6 +93,8 @@ public final class ClientPort {
     private record Answer(long id, Reply reply, int queuedBytes) {}
 
     private final class Session extends Framed<Answer> {
+        private final long shownRank;
+        private final BiConsumer<Request, Consumer<Reply>> handler;
         private final AtomicInteger inFlight = new AtomicInteger();
         private final AtomicLong inFlightBytes = new AtomicLong();
         private volatile long buffered;
@@ -95,8 +105,10 @@ public final class ClientPort {
         private int partBytes;
         private int refusedSinceWrite;
 
-        Session(Channel channel) {
+        Session(Channel channel, @Nullable Identity shown) {
             super(channel);
+            shownRank = shown == null ? 0 : shown.rank();
+            handler = handlers.apply(shown);
         }
 
         @Override

@@ -31,7 +31,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
         void closed(@Nullable Throwable cause);
     }
 
-    record Outgoing(long id, Request request) {}
+    record Outgoing(long id, Request request, String shown) {}
 
     private final Identity node;
     private final Listener listener;
@@ -89,7 +89,12 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     /** Sends a request, or drops it if the connection has closed. The caller bounds what it has in flight. */
     public void send(long id, Request request) {
-        enqueue(new Outgoing(id, request));
+        send(id, request, request.key());
+    }
+
+    /** The same, with {@code shown} in place of the request's key. */
+    public void send(long id, Request request, String shown) {
+        enqueue(new Outgoing(id, request, shown));
     }
 
     /** Asks the node for a sign of life, which moves {@link #heardNanos()}. */
@@ -99,7 +104,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     @Override
     protected void encode(Outgoing item, WireWriter out) {
-        item.request().write(out.number(item.id()));
+        item.request().write(out.number(item.id()), item.shown());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hawser.api.ShardRange;
 import dev.hawser.cli.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.BearerKey;
@@ -98,7 +99,7 @@ public final class Admin implements AutoCloseable {
     public void createTenants(List<TenantSpec> tenants, Consumer<List<NewTenant>> created) throws InterruptedException {
         for (int from = 0; from < tenants.size(); from += TENANTS_PER_ORDER) {
             List<TenantSpec> batch = tenants.subList(from, Math.min(tenants.size(), from + TENANTS_PER_ORDER));
-            List<BearerKey> keys = batch.stream().map(_ -> BearerKey.generate(RANDOM)).toList();
+            List<BearerKey> keys = batch.stream().map(_ -> new BearerKey(Passes.newKey(RANDOM))).toList();
             List<Change> changes = new ArrayList<>();
             for (int i = 0; i < batch.size(); i++) {
                 TenantSpec tenant = batch.get(i);
@@ -129,7 +130,7 @@ public final class Admin implements AutoCloseable {
     /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */
     public NewCredential createCredential(Access access, List<String> tenants, String label)
             throws InterruptedException {
-        BearerKey key = BearerKey.generate(RANDOM);
+        BearerKey key = new BearerKey(Passes.newKey(RANDOM));
         Credential credential = Credential.of(key.hash(), access, tenants, label);
         return new NewCredential(credential.name(), key.text(order(List.of(new Change.IssueCredential(credential)))));
     }

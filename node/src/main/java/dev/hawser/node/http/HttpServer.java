@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
@@ -99,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
             Executor bulk) implements Backend {
         @Override
         public Caller identify(String key) {
-            Credential credential = directory.authenticate(key);
+            Credential credential = Pass.isOne(key) ? null : directory.authenticate(key);
             return credential == null ? Caller.STRANGER : credential.admin() ? Caller.ADMIN : Caller.KNOWN;
         }
 

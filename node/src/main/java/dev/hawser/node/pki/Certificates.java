@@ -30,7 +30,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** Makes X.509 certificates. It is the only user of Bouncy Castle, which a running node therefore never loads. */
+/** Makes X.509 certificates. Only commands do, so a running node never loads this part of Bouncy Castle. */
 final class Certificates {
     /** RFC 5280's date for "no expiry": an authority ends by being retired. */
     private static final Instant NEVER = Instant.parse("9999-12-31T23:59:59Z");

@@ -15,7 +15,7 @@ import java.util.function.Function;
 public record ProofCalls(HawserClient client, String tenant) {
     static final String CHECKPOINT = "proof-checkpoint";
     static final String GROUNDS = "proof-grounds";
-    static final String ATTEST = "proof-attest";
+    public static final String ATTEST = "proof-attest";
     static final String PAGE = "proof-page";
 
     /** At a replica of the shard: a checkpoint that covers every append acknowledged before this call. */

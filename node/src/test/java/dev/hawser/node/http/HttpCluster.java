@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hawser.client.Passes;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.BearerKey;
 import dev.hawser.directory.Change;
@@ -67,7 +68,7 @@ final class HttpCluster implements AutoCloseable {
     }
 
     String key(Access access, String... tenants) {
-        BearerKey key = BearerKey.generate(new SecureRandom());
+        BearerKey key = new BearerKey(Passes.newKey(new SecureRandom()));
         nodes.order(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(tenants), "test")));
         Await.until("all know the key", () -> nodes.nodes().stream()
                 .allMatch(node -> node.engine().directory().authenticate(key.text(0)) != null));

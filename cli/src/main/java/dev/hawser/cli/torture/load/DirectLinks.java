@@ -3,6 +3,7 @@ package dev.hawser.cli.torture.load;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.transport.NodeConnection;
@@ -54,6 +55,7 @@ final class DirectLinks implements AutoCloseable {
     private final EventLoopGroup loops = Sockets.loops("torture", 1);
     private final Map<Integer, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong ids = new AtomicLong();
+    private final Passes passes = new Passes();
     private final SslContext tls;
 
     DirectLinks(Profile profile) {
@@ -70,7 +72,7 @@ final class DirectLinks implements AutoCloseable {
         long id = ids.incrementAndGet();
         CompletableFuture<Reply> answer = new CompletableFuture<>();
         link.waiting.put(id, answer);
-        connection.send(id, request);
+        connection.send(id, request, passes.toShow(request.key(), connection.node()));
         Reply reply = answer.completeOnTimeout(unknown("no reply"), limit.toMillis(), TimeUnit.MILLISECONDS).join();
         link.waiting.remove(id);
         return reply;
