@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.client.Passes;
 import dev.hawser.protocol.crypto.SigningKey;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslProvider;
@@ -23,6 +24,8 @@ final class HeadStart {
             start(() -> SslProvider.isTlsv13Supported(SslProvider.OPENSSL));
             start(Epoll::isAvailable);
             start(HeadStart::tabulateP256);
+            // The same for the curve that signs a pass.
+            start(() -> Passes.newKey(new SecureRandom()));
         }
         if (SIGNING.contains(command)) {
             start(() -> SigningKey.generate(new SecureRandom()));
