@@ -52,8 +52,13 @@ public sealed interface Reply {
         }
     }
 
-    /** A node that clients may use. Its certificates with a key rank below {@code keyFloor} are retired. */
-    record NodeRoute(int id, String address, long keyFloor) {}
+    /** A node. Its certificates with a key rank below {@code keyFloor} are retired. */
+    record NodeRoute(int id, String address, long keyFloor) {
+        /** False once the node has been removed. */
+        public boolean isMember() {
+            return keyFloor < KeyRank.NONE_VALID;
+        }
+    }
 
     /** Hints for routing: each shard's members, with the likely leader first. */
     record Routes(long version, List<NodeRoute> nodes, List<List<Integer>> shards) implements Reply {

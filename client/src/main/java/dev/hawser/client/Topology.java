@@ -96,7 +96,7 @@ final class Topology {
         before.keySet().forEach(node -> keyFloors.put(node, (Long) KeyRank.NONE_VALID));
         for (Reply.NodeRoute route : routes.nodes()) {
             keyFloors.put(route.id(), (Long) route.keyFloor());
-            if (keyFloor(route.id()) < KeyRank.NONE_VALID) {
+            if (route.isMember()) {
                 links.put(route.id(), linkFor(route, before.get(route.id())));
             }
         }

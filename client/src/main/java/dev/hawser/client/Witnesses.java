@@ -40,7 +40,7 @@ final class Witnesses {
 
     /** Too few nodes are known for two to agree against a third, or a seed's address has passed to a newer node. */
     private boolean nobodyCouldConfirm(int node) {
-        return believed == null || believed.nodes().size() < 3
+        return believed == null || believed.nodes().stream().filter(Reply.NodeRoute::isMember).count() < 3
                 || believed.nodes().stream().allMatch(route -> route.id() < node);
     }
 

@@ -89,14 +89,17 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
                 .boxed().collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Only settled members are named: one that is still copying a shard would refuse its reads. */
+    /**
+     * Only settled members are named: one that is still copying a shard would refuse its reads. Removed nodes are listed,
+     * with no valid key, or a client could take one for a node that is newer than its routes.
+     */
     public Reply.Routes routes(long version) {
         List<List<Integer>> members = placements.stream().skip(1).map(Placement::current)
                 .map(voters -> voters.stream().anyMatch(id -> node(id).removed())
                         ? voters.stream().filter(id -> !node(id).removed()).toList()
                         : voters)
                 .toList();
-        return new Reply.Routes(version, members().stream()
+        return new Reply.Routes(version, nodes.stream()
                 .map(node -> new Reply.NodeRoute(node.id(), node.spec().client(), node.keyFloor())).toList(), members);
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.cli.bench;
 
-import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
@@ -139,7 +138,7 @@ public final class BenchCommand extends HawserCommand {
             Reply.Routes routes = admin.client().routes();
             Streams streams = streams(admin, client, workload, routes.shards().size(), run.seed());
             Runner runner = new Runner(run, mine, streams, terminal()::progress);
-            List<Integer> nodes = routes.nodes().stream().filter(node -> node.keyFloor() != KeyRank.NONE_VALID)
+            List<Integer> nodes = routes.nodes().stream().filter(Reply.NodeRoute::isMember)
                     .map(Reply.NodeRoute::id).toList();
             ServerWatch watch = mine.number() == 1 ? new ServerWatch(new AdminClient(admin.client()), nodes) : null;
             if (watch != null) {
