@@ -78,7 +78,7 @@ final class FrontDoor {
         if (trouble != null && !(request instanceof Request.Routes && credential != null && credential.admin())) {
             reply.accept(
                     Reply.Failure.of(ErrorCode.UNAVAILABLE,
-                            credential == null && !keyless ? "this node is starting" : trouble));
+                            credential == null && !keyless ? "this node is starting, or is cut off" : trouble));
             return;
         }
         if (keyless) {

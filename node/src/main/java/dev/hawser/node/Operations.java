@@ -59,13 +59,13 @@ public final class Operations {
     }
 
     /**
-     * For a handler that shows tenants' names or data. A node that has just started may still honour a credential that
-     * was revoked while it was away. Other handlers must work then, since they are how an operator brings it back.
+     * For a handler that shows tenants' names or data. A node that has just started, or is cut off, may honour a credential
+     * that was revoked while it was away. Other handlers must work then, since they are how an operator brings it back.
      */
     public Handler onceCurrent(Handler handler) {
         return (credential, call) -> {
             if (!directoryIsCurrent.getAsBoolean()) {
-                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting");
+                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting, or is cut off");
             }
             // It may have caught up since the call was let in.
             return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);

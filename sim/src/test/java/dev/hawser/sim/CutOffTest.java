@@ -1,0 +1,62 @@
+package dev.hawser.sim;
+
+import static dev.hawser.sim.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.message.Message;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that cannot hear of a revocation honours the key for one grace period at most. */
+class CutOffTest {
+    private static final long GRACE = 10 * SECOND;
+    private static final Shape PLAIN = Shape.plain(5, 5, 1);
+    private static final Shape SHAPE = new Shape(5, 5, 1, PLAIN.linkNanos(), PLAIN.syncNanos(), PLAIN.roomFrames(),
+            GRACE / MILLI, false, false, false);
+
+    @Test
+    void aMinorityStopsServingAKeyThatWasRevokedWithoutIt() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.isolate(s.d, s.e);
+            s.run(GRACE / 2);
+            assertInstanceOf(Reply.Page.class, s.ask(s.e, s.newRead(token)));
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE);
+            for (Machine node : List.of(s.d, s.e)) {
+                assertRefused(s.ask(node, s.newRead(token)), ErrorCode.UNAVAILABLE);
+                assertRefused(s.ask(node, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 1, 1)),
+                        ErrorCode.UNAVAILABLE);
+            }
+            s.network.heal();
+            s.settle();
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void aDirectoryWithoutALeaderStopsNoTokenRead() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            Stage.Dam directory = s.dam((_, _, message) -> message instanceof Message.ForShard bound
+                    && bound.shard() == Shards.DIRECTORY);
+            s.nodes.stream().filter(node -> node.boot().engine().replica(Shards.DIRECTORY).leads()).toList()
+                    .forEach(Machine::kill);
+            s.run(2 * GRACE);
+            assertEquals(4, s.nodes.stream().filter(node -> node.boot() != null)
+                    .filter(node -> s.ask(node, s.newRead(token)) instanceof Reply.Page).count());
+            directory.remove();
+        });
+    }
+}
