@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ public final class Caller implements AutoCloseable {
     record Answer(Call call, Reply reply) {}
 
     private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(4);
+    private static final int READS_PER_NEWCOMER = 256;
 
     final Recorder recorder;
     final HawserClient client;
@@ -39,15 +41,17 @@ public final class Caller implements AutoCloseable {
     private final DirectLinks direct;
     private final HttpLinks http;
     private final Map<Integer, NodeSpec> nodes = new ConcurrentHashMap<>();
+    private final AtomicLong clientReads = new AtomicLong();
     private volatile List<Integer> ids = List.of();
     private volatile @Nullable HawserClient lateClient;
 
     public Caller(Profile profile, Recorder recorder) throws IOException, GeneralSecurityException {
-        this.profile = profile;
+        // Without the authority's secrets, a client checks its routes as a tenant's does.
+        this.profile = profile.withKey(profile.key());
         this.recorder = recorder;
         http = new HttpLinks(profile);
         direct = new DirectLinks(profile);
-        client = HawserClient.connect(profile);
+        client = HawserClient.connect(this.profile);
     }
 
     /** Sets the nodes to send single attempts to, which should include removed ones that still run. */
@@ -85,11 +89,20 @@ public final class Caller implements AutoCloseable {
         long start = recorder.now();
         HawserClient late = lateClient;
         Reply reply = switch (via) {
-            case CLIENT -> (late != null && start % 2 == 0 ? late : client).send(request).join();
+            case CLIENT -> request instanceof Request.Read && clientReads.incrementAndGet() % READS_PER_NEWCOMER == 0
+                    ? askAsNewcomer(request)
+                    : (late != null && start % 2 == 0 ? late : client).send(request).join();
             case DIRECT -> direct.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
             case HTTP -> http.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
         };
         return new Answer(ended(start, via, node, reply instanceof Reply.Failure failure ? failure : null), reply);
+    }
+
+    /** Through a new client, which starts from the founding seeds, whatever has become of them. */
+    private Reply askAsNewcomer(Request request) {
+        try (HawserClient newcomer = HawserClient.connect(profile)) {
+            return newcomer.send(request).join();
+        }
     }
 
     /** A call that ends now. */
