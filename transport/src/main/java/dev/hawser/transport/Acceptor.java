@@ -110,7 +110,8 @@ public final class Acceptor implements AutoCloseable {
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf first = (ByteBuf) message;
             boolean speaksTls = first.getByte(first.readerIndex()) == TLS_HANDSHAKE_RECORD;
-            if (!speaksTls || !budget.begin(this, System.nanoTime())) {
+            // Noise is charged like a failed handshake, so that a flood of either is soon refused as it connects.
+            if (!budget.begin(this, System.nanoTime()) || !speaksTls) {
                 first.release();
                 refuse(speaksTls ? Refusal.HANDSHAKE_RATE : Refusal.NOT_TLS);
                 return;

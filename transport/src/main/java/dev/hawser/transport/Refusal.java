@@ -15,7 +15,7 @@ public enum Refusal {
     BAD_HANDSHAKE,
     /** The handshake did not finish in time. */
     HANDSHAKE_TIMEOUT,
-    /** Too many recent handshakes have failed. */
+    /** Too many recent connections have failed their handshake, or sent noise instead. */
     HANDSHAKE_RATE,
     /** The port has too many connections, or too many that are not yet authenticated. */
     TOO_MANY_CONNECTIONS,

@@ -286,8 +286,9 @@ class PeerLinksTest {
                 && one.refusals.count(Refusal.TOO_MANY_CONNECTIONS) > 0);
     }
 
-    @Test
-    void aHostThatHasSpentItsHandshakesIsRefusedBeforeItSpeaksAndKeepsItsLinks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(bytes = {22, 'G'})
+    void aHostThatFloodsWithHandshakesOrNoiseIsRefusedBeforeItSpeaksAndKeepsItsLinks(byte first) throws IOException {
         LinkedNode one = start(1);
         LinkedNode two = start(2);
         link(two, one);
@@ -295,7 +296,7 @@ class PeerLinksTest {
         boolean refusedWhileSilent = false;
         for (int i = 0; i < 1000 && !refusedWhileSilent; i++) {
             for (int failure = 0; failure < 5; failure++) {
-                failHandshake(one);
+                sendGarbage(one, first);
             }
             try (Socket silent = new Socket()) {
                 long before = one.refusals.count(Refusal.HANDSHAKE_RATE);
@@ -309,10 +310,10 @@ class PeerLinksTest {
     }
 
     /** Returns once the node has hung up. */
-    private static void failHandshake(LinkedNode target) throws IOException {
+    private static void sendGarbage(LinkedNode target, byte first) throws IOException {
         try (Socket socket = new Socket()) {
             socket.connect(Addresses.resolve(target.address));
-            socket.getOutputStream().write(new byte[]{22, 3, 3, 0, 4, 9, 0, 0, 0});
+            socket.getOutputStream().write(new byte[]{first, 3, 3, 0, 4, 9, 0, 0, 0});
             socket.getInputStream().readAllBytes();
         } catch (SocketException reset) {
             // That is a hang-up too.
