@@ -37,7 +37,8 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A JVM command that starts quickly](quick-starts.md)
 - [Queueing a heavy tenant before the flush](fair-queue.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
-- [Slow nodes, slow disks and forgers](slow-nodes.md)
+- [Slow nodes and slow followers](slow-nodes.md)
+- [The first seconds of a slow disk](slow-disk.md)
 - [Small boxes, and many of them](scale.md)
 - [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)

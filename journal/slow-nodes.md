@@ -1,4 +1,4 @@
-# Slow nodes, slow disks and forgers
+# Slow nodes and slow followers
 
 ## Who decides that a node is slow
 
