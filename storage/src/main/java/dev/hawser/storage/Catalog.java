@@ -18,7 +18,7 @@ final class Catalog {
     private static final int SAMPLES_PER_SEGMENT = 32;
 
     /** The catalog after all records below {@code address}, which is the start of a group. */
-    record Image(long address, int nextIncarnation, List<Replica.Image> replicas, List<Long> notes,
+    record Image(long address, int nextIncarnation, List<StoredReplica.Image> replicas, List<Long> notes,
             Census.Image census) {
         static Image empty(StoreSettings settings) {
             return new Image(0, 1, List.of(), List.of(),
@@ -34,12 +34,12 @@ final class Catalog {
         }
 
         void write(WireWriter out) {
-            out.number(address).number(nextIncarnation).list(replicas, Replica.Image::write);
+            out.number(address).number(nextIncarnation).list(replicas, StoredReplica.Image::write);
             census.write(out.list(notes, (note, to) -> to.number(note)));
         }
 
         static Image read(WireReader in) {
-            return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, Replica.Image::read),
+            return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, StoredReplica.Image::read),
                     in.list(Integer.MAX_VALUE, WireReader::number), Census.Image.read(in));
         }
     }
@@ -47,7 +47,7 @@ final class Catalog {
     final Hash cluster;
     final Census census;
     /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
-    private volatile AtomicReferenceArray<@Nullable Replica> replicas = new AtomicReferenceArray<>(1);
+    private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
     private final List<Long> notes;
     private int nextIncarnation;
@@ -57,24 +57,24 @@ final class Catalog {
         census = new Census(image.census);
         notes = new ArrayList<>(image.notes);
         nextIncarnation = image.nextIncarnation;
-        image.replicas.forEach(replica -> put(replica.shard(), new Replica(replica)));
+        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica)));
     }
 
     synchronized Image image(long address) {
-        return new Image(address, nextIncarnation, replicas().stream().map(Replica::image).toList(),
+        return new Image(address, nextIncarnation, replicas().stream().map(StoredReplica::image).toList(),
                 new ArrayList<>(notes), census.image());
     }
 
     @Nullable
-    Replica replica(int shard) {
-        AtomicReferenceArray<@Nullable Replica> all = replicas;
+    StoredReplica replica(int shard) {
+        AtomicReferenceArray<@Nullable StoredReplica> all = replicas;
         return Shards.ordinal(shard) < all.length() ? all.get(Shards.ordinal(shard)) : null;
     }
 
-    Collection<Replica> replicas() {
-        List<Replica> present = new ArrayList<>();
+    Collection<StoredReplica> replicas() {
+        List<StoredReplica> present = new ArrayList<>();
         for (int shard = Shards.DIRECTORY; Shards.ordinal(shard) < replicas.length(); shard++) {
-            Replica replica = replica(shard);
+            StoredReplica replica = replica(shard);
             if (replica != null) {
                 present.add(replica);
             }
@@ -82,9 +82,9 @@ final class Catalog {
         return present;
     }
 
-    private void put(int shard, @Nullable Replica replica) {
+    private void put(int shard, @Nullable StoredReplica replica) {
         if (Shards.ordinal(shard) >= replicas.length()) {
-            AtomicReferenceArray<@Nullable Replica> larger = new AtomicReferenceArray<>(
+            AtomicReferenceArray<@Nullable StoredReplica> larger = new AtomicReferenceArray<>(
                     Integer.highestOneBit(Shards.ordinal(shard)) * 2);
             replicas().forEach(each -> larger.set(Shards.ordinal(each.shard), each));
             replicas = larger;
@@ -92,16 +92,16 @@ final class Catalog {
         replicas.set(Shards.ordinal(shard), replica);
     }
 
-    Replica findOrCreate(int shard) {
-        Replica replica = replica(shard);
+    StoredReplica findOrCreate(int shard) {
+        StoredReplica replica = replica(shard);
         return replica != null ? replica : adopt(shard, nextIncarnation);
     }
 
     /** The replica that a record names. It replaces an older one, whose drop must have been lost. */
-    Replica adopt(int shard, int incarnation) {
-        Replica replica = replica(shard);
+    StoredReplica adopt(int shard, int incarnation) {
+        StoredReplica replica = replica(shard);
         if (replica == null || replica.incarnation != incarnation) {
-            replica = Replica.empty(cluster, shard, incarnation);
+            replica = StoredReplica.empty(cluster, shard, incarnation);
             put(shard, replica);
             nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
         }
@@ -113,13 +113,14 @@ final class Catalog {
     }
 
     /** {@code end} is the address after the run's record. */
-    void add(Replica replica, RunSummary run, long end) {
+    void add(StoredReplica replica, RunSummary run, long end) {
         int firstSample = census.count();
-        replica.add(new Replica.Pending(run, firstSample, census.claim(end, replica.incarnation)), census::replaced);
+        replica.add(new StoredReplica.Pending(run, firstSample, census.claim(end, replica.incarnation)),
+                census::replaced);
     }
 
     void lostData() {
-        replicas().forEach(Replica::lostData);
+        replicas().forEach(StoredReplica::lostData);
     }
 
     synchronized int noteCount() {

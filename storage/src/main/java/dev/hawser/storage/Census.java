@@ -62,7 +62,7 @@ final class Census {
         return count;
     }
 
-    synchronized void replaced(Replica.Pending pending) {
+    synchronized void replaced(StoredReplica.Pending pending) {
         Arrays.fill(owners, pending.firstSample(), pending.endSample(), REPLACED);
     }
 

@@ -113,7 +113,7 @@ public final class FolderScan {
                 .limit(laneCount).toList());
         try {
             scan(record -> {
-                Replica last = outline.replica(record.shard());
+                StoredReplica last = outline.replica(record.shard());
                 if (last != null && last.incarnation == record.incarnation()) {
                     lanes.add(record);
                 }

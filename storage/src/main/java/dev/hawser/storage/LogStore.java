@@ -163,7 +163,7 @@ public final class LogStore implements Store {
 
     private void settle(int shard, long index) {
         intake.settleCommits(shard);
-        Replica replica = catalog.replica(shard);
+        StoredReplica replica = catalog.replica(shard);
         if (replica == null || index > replica.committed().index()) {
             intake.settle(shard);
         }

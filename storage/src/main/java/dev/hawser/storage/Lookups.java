@@ -31,8 +31,8 @@ final class Lookups {
     }
 
     /** Asks the index about a shard, or gives {@code absent} if there is no such replica. */
-    private <T extends @Nullable Object> T ask(int shard, T absent, Function<Replica, T> question) {
-        Replica replica = catalog.replica(shard);
+    private <T extends @Nullable Object> T ask(int shard, T absent, Function<StoredReplica, T> question) {
+        StoredReplica replica = catalog.replica(shard);
         try {
             return replica == null ? absent : question.apply(replica);
         } catch (IndexDamagedException e) {
@@ -108,7 +108,7 @@ final class Lookups {
     /** Where the run that has exactly these entries is stored, if there is one. */
     Log.@Nullable Place placeOf(Run run) {
         Location first = locate(run.shard(), run.first().index());
-        long address = first == null ? Replica.NOWHERE : first.address();
+        long address = first == null ? StoredReplica.NOWHERE : first.address();
         long next = run.first().index();
         int bytes = 0;
         for (Entry entry : run.entries()) {

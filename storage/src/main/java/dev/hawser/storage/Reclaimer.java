@@ -163,7 +163,7 @@ final class Reclaimer {
         }
 
         private boolean isNeeded(LogRecord record) {
-            Replica replica = catalog.replica(record.shard());
+            StoredReplica replica = catalog.replica(record.shard());
             if (replica == null || replica.incarnation != record.incarnation()) {
                 return !record.kind().diesWithReplica();
             }

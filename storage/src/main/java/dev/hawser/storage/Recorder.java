@@ -23,7 +23,7 @@ final class Recorder {
     private final Indexer indexer;
     private final Background background;
     private final StoreSettings settings;
-    private final BiConsumer<Replica, RunSummary> indexRun = this::index;
+    private final BiConsumer<StoredReplica, RunSummary> indexRun = this::index;
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
 
@@ -53,7 +53,7 @@ final class Recorder {
         if (log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);
         }
-        Replica replica = catalog.findOrCreate(run.shard());
+        StoredReplica replica = catalog.findOrCreate(run.shard());
         Invariant.check(replica.canTake(run.first()), "a run follows the commit or an uncommitted run");
         int[] offsets = RunCodec.encode(run, scratch);
         replica.loggedCommit = replica.committed().index();
@@ -63,20 +63,20 @@ final class Recorder {
     }
 
     void save(int shard, Promise promise) {
-        Replica replica = catalog.findOrCreate(shard);
+        StoredReplica replica = catalog.findOrCreate(shard);
         promise.write(begin());
         replica.promised(append(LogRecord.Kind.PROMISE, replica, 0));
     }
 
     void commit(int shard, long index) {
-        Replica replica = catalog.replica(shard);
+        StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
             replica.commit(index, indexRun);
         }
         Invariant.check(index <= (replica == null ? 0 : replica.committed().index()), "a commit is the end of a run");
     }
 
-    private void index(Replica replica, RunSummary run) {
+    private void index(StoredReplica replica, RunSummary run) {
         if (!indexer.index.hasRoomFor(run)) {
             freeze(run);
         }
@@ -93,7 +93,7 @@ final class Recorder {
     }
 
     void drop(int shard) {
-        Replica replica = catalog.replica(shard);
+        StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
             begin();
             append(LogRecord.Kind.DROP, replica, 0);
@@ -117,7 +117,7 @@ final class Recorder {
     }
 
     void tick() {
-        for (Replica replica : catalog.replicas()) {
+        for (StoredReplica replica : catalog.replicas()) {
             // A busy shard's next run carries its commit, so only one that has waited a whole tick needs a record.
             if (replica.loggedCommit < replica.commitAtLastTick) {
                 logCommit(replica);
@@ -136,14 +136,14 @@ final class Recorder {
 
     /** Records every commit that the log lacks. */
     void logCommits() {
-        for (Replica replica : catalog.replicas()) {
+        for (StoredReplica replica : catalog.replicas()) {
             if (replica.loggedCommit < replica.committed().index()) {
                 logCommit(replica);
             }
         }
     }
 
-    private void logCommit(Replica replica) {
+    private void logCommit(StoredReplica replica) {
         Position committed = replica.committed();
         committed.hash().write(begin());
         append(LogRecord.Kind.COMMIT, replica, committed.index());
@@ -154,7 +154,7 @@ final class Recorder {
         return LogRecord.begin(scratch);
     }
 
-    private long append(LogRecord.Kind kind, Replica replica, long number) {
+    private long append(LogRecord.Kind kind, StoredReplica replica, long number) {
         return log.append(scratch, kind, replica.shard, replica.incarnation, number);
     }
 }

@@ -90,13 +90,13 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
             }
             dropDamagedNotes();
             Map<Integer, SavedReplica> replicas = new TreeMap<>();
-            for (Replica replica : catalog.replicas()) {
+            for (StoredReplica replica : catalog.replicas()) {
                 replicas.put(replica.shard, saved(replica.image()));
             }
             return new Recovery(catalog, indexer, end, replay.holes, replicas, damaged || filledMemtable);
         }
 
-        private void index(Replica replica, RunSummary run) {
+        private void index(StoredReplica replica, RunSummary run) {
             if (!indexer.index.hasRoomFor(run)) {
                 indexer.freeze(run, null);
                 filledMemtable = true;
@@ -129,14 +129,14 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
             }
         }
 
-        private SavedReplica saved(Replica.Image replica) {
+        private SavedReplica saved(StoredReplica.Image replica) {
             List<List<Position>> tail = new ArrayList<>();
             List<Entry> controls = new ArrayList<>();
-            if (replica.controlAt() != Replica.NOWHERE) {
+            if (replica.controlAt() != StoredReplica.NOWHERE) {
                 controls.add(runAt(replica, replica.controlAt()).first());
             }
             long lastRunAt = replica.committedAt();
-            for (Replica.Pending pending : replica.tail()) {
+            for (StoredReplica.Pending pending : replica.tail()) {
                 RunSummary run = pending.run();
                 tail.add(run.positions());
                 lastRunAt = run.address();
@@ -144,18 +144,18 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
                     controls.add(runAt(replica, lastRunAt).first());
                 }
             }
-            Promise promise = replica.promiseAt() == Replica.NOWHERE
+            Promise promise = replica.promiseAt() == StoredReplica.NOWHERE
                     ? Promise.BLANK
                     : Promise.read(new WireReader(recordAt(replica, replica.promiseAt()).body()));
             return new SavedReplica(promise.withBlank(promise.blank() || replica.lostData()), replica.committed(), tail,
-                    controls, lastRunAt == Replica.NOWHERE ? null : runAt(replica, lastRunAt).tip());
+                    controls, lastRunAt == StoredReplica.NOWHERE ? null : runAt(replica, lastRunAt).tip());
         }
 
-        private Run runAt(Replica.Image replica, long address) {
+        private Run runAt(StoredReplica.Image replica, long address) {
             return RunCodec.decode(catalog.cluster, recordAt(replica, address)).run();
         }
 
-        private LogRecord recordAt(Replica.Image replica, long address) {
+        private LogRecord recordAt(StoredReplica.Image replica, long address) {
             LogRecord record = reader.record(address);
             if (record == null) {
                 throw new DamagedException(replica.shard(), replica.committed().index());

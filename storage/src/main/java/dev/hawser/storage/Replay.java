@@ -14,9 +14,9 @@ final class Replay implements LogVisitor {
     /** The holes that no earlier start has dealt with. */
     final Holes holes = new Holes();
     private final Catalog catalog;
-    private final BiConsumer<Replica, RunSummary> onCommit;
+    private final BiConsumer<StoredReplica, RunSummary> onCommit;
 
-    Replay(Catalog catalog, BiConsumer<Replica, RunSummary> onCommit) {
+    Replay(Catalog catalog, BiConsumer<StoredReplica, RunSummary> onCommit) {
         this.catalog = catalog;
         this.onCommit = onCommit;
     }
@@ -37,7 +37,7 @@ final class Replay implements LogVisitor {
     }
 
     void run(LogRecord record, RunCodec.Decoded decoded) {
-        Replica replica = replica(record);
+        StoredReplica replica = replica(record);
         long end = record.address() + record.storedBytes();
         if (replica.canTake(decoded.run().first())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
@@ -50,19 +50,19 @@ final class Replay implements LogVisitor {
     }
 
     private void commit(LogRecord record) {
-        Replica replica = replica(record);
+        StoredReplica replica = replica(record);
         Position own = replica.runEnd(record.number());
         if (own != null && own.hash().equals(Hash.read(new WireReader(record.body())))) {
             commit(replica, record.number());
         }
     }
 
-    private void commit(Replica replica, long index) {
+    private void commit(StoredReplica replica, long index) {
         replica.commit(index, onCommit);
         replica.loggedCommit = Math.max(replica.loggedCommit, index);
     }
 
-    private Replica replica(LogRecord record) {
+    private StoredReplica replica(LogRecord record) {
         return catalog.adopt(record.shard(), record.incarnation());
     }
 

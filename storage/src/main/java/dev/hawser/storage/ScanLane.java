@@ -83,8 +83,8 @@ final class ScanLane {
 
     /** Visits the runs that the log ends without committing. */
     void finish() {
-        for (Replica replica : catalog.replicas()) {
-            for (Replica.Pending pending : replica.image().tail()) {
+        for (StoredReplica replica : catalog.replicas()) {
+            for (StoredReplica.Pending pending : replica.image().tail()) {
                 address = pending.run().address();
                 visitor.run(take(address), false);
             }

@@ -84,7 +84,7 @@ final class Scrubber {
     }
 
     /** A replica's addresses rise with its indexes, so a binary search finds its runs in the hole. */
-    private void report(Replica replica, Holes.Range hole) {
+    private void report(StoredReplica replica, Holes.Range hole) {
         long low = 1;
         for (long high = replica.lastIndex() + 1; low < high;) {
             long middle = (low + high) >>> 1;
@@ -94,7 +94,7 @@ final class Scrubber {
                 high = middle;
             }
         }
-        long reported = Replica.NOWHERE;
+        long reported = StoredReplica.NOWHERE;
         for (long entry = low;; entry++) {
             long address = addressOf(replica, entry);
             // If the queue is full, the next pass finds the rest.
@@ -106,7 +106,7 @@ final class Scrubber {
         }
     }
 
-    private long addressOf(Replica replica, long entry) {
+    private long addressOf(StoredReplica replica, long entry) {
         Location location = replica.locate(entry, index);
         return location == null ? Long.MAX_VALUE : location.address();
     }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
-final class Replica {
+final class StoredReplica {
     /** An address at which there is never a record. */
     static final long NOWHERE = 0;
 
@@ -65,7 +65,7 @@ final class Replica {
     long loggedCommit;
     long commitAtLastTick;
 
-    Replica(Image image) {
+    StoredReplica(Image image) {
         shard = image.shard;
         incarnation = image.incarnation;
         committed = image.committed;
@@ -76,9 +76,10 @@ final class Replica {
         image.tail.forEach(pending -> tail.put(pending.run.firstIndex(), pending));
     }
 
-    static Replica empty(Hash cluster, int shard, int incarnation) {
-        return new Replica(new Image(shard, incarnation, Position.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
-                false, List.of()));
+    static StoredReplica empty(Hash cluster, int shard, int incarnation) {
+        return new StoredReplica(
+                new Image(shard, incarnation, Position.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
+                        false, List.of()));
     }
 
     Image image() {
@@ -124,7 +125,7 @@ final class Replica {
     }
 
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
-    void commit(long index, BiConsumer<Replica, RunSummary> indexer) {
+    void commit(long index, BiConsumer<StoredReplica, RunSummary> indexer) {
         while (!tail.isEmpty()) {
             RunSummary run = tail.firstEntry().getValue().run;
             if (run.lastIndex() > index) {
