@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.log.Position;
@@ -116,7 +117,7 @@ final class Checkpoints {
         for (Gathering gathering : List.copyOf(gatherings)) {
             if (gathering.claim.equals(claim)) {
                 gathering.seals.put(seal.node(), seal);
-                if (gathering.seals.size() > voters.size() / 2) {
+                if (gathering.seals.size() >= Shards.majority(voters.size())) {
                     gatherings.remove(gathering);
                     gathering.then.accept(new Checkpoint(claim, List.copyOf(gathering.seals.values())));
                 }

@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;
@@ -85,8 +86,8 @@ final class Quorum {
     }
 
     private boolean isMajority(int seats) {
-        return Integer.bitCount(seats & voters) > Integer.bitCount(voters) / 2
-                && Integer.bitCount(seats & incoming) > Integer.bitCount(incoming) / 2;
+        return Integer.bitCount(seats & voters) >= Shards.majority(Integer.bitCount(voters))
+                && Integer.bitCount(seats & incoming) >= Shards.majority(Integer.bitCount(incoming));
     }
 
     private boolean isEveryone(int seats) {

@@ -67,7 +67,7 @@ final class TopologyEdit {
 
     private boolean canSpare(List<Integer> voters, int id) {
         return !voters.contains(id) || voters.stream().filter(voter -> voter != id && !nodes.get(voter - 1).removed())
-                .count() > voters.size() / 2;
+                .count() >= Shards.majority(voters.size());
     }
 
     /** Takes a node out of service and orders its shards elsewhere. */

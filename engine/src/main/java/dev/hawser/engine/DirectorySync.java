@@ -84,13 +84,9 @@ final class DirectorySync {
 
     /** A small order, such as a removal, can take long to apply. Sent on first, it is applied everywhere at once. */
     private void passOn(Delta delta) {
-        if (weight(delta) <= PUSH_BYTES && loop.directory.isNext(delta)) {
+        if (delta.weight() <= PUSH_BYTES && loop.directory.isNext(delta)) {
             liveness.peers(_ -> true).forEach(peer -> flusher.sendNow(peer, new Message.Deltas(List.of(delta))));
         }
-    }
-
-    private static long weight(Delta delta) {
-        return delta.entries().stream().mapToLong(entry -> entry.body().weight()).sum();
     }
 
     void onPull(int from, long after) {
@@ -114,7 +110,7 @@ final class DirectorySync {
                 break;
             }
             deltas.add(delta);
-            bytes += weight(delta);
+            bytes += delta.weight();
         }
         return deltas;
     }

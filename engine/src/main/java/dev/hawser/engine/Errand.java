@@ -15,7 +15,6 @@ import java.util.List;
  * A frequent task for the loop, which says what it will touch, for {@link Prefetch}. The thread that makes it has all
  * of that in its cache, and so lists it at little cost.
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Errand(int[] shards, Object[] parts, Runnable work) implements Runnable {
     static Errand forMessages(List<Verified> messages, Runnable work) {
         int[] shards = new int[messages.size()];

@@ -87,7 +87,7 @@ final class Inbound {
     private void dispatch(Verified verified) {
         Peer from = verified.from();
         // The key may have been retired while the frame waited.
-        Rejection rejection = from.keyRank() < loop.directory.keyFloor(from.node())
+        Rejection rejection = loop.directory.isRetired(from.node(), from.keyRank())
                 ? Rejection.RETIRED_KEY
                 : route(from.node(), verified);
         if (rejection != null) {

@@ -67,7 +67,7 @@ public final class Liveness {
     }
 
     public void heard(Peer from, ByteBuffer bytes) {
-        if (from.keyRank() < loop.directory.keyFloor(from.node())) {
+        if (loop.directory.isRetired(from.node(), from.keyRank())) {
             loop.counters.rejections().count(from.node(), Rejection.RETIRED_KEY);
             return;
         }

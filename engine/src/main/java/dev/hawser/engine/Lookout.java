@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.directory.IssuedKey;
 import dev.hawser.directory.Reports;
 import dev.hawser.directory.Topology;
+import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +60,8 @@ final class Lookout {
         List<List<Integer>> sets = topology.hostedShards(loop.self()).stream()
                 .map(shard -> topology.placement(shard).current()).toList();
         if (sets.isEmpty() || sets.stream().anyMatch(voters -> voters.stream()
-                .filter(node -> liveness.hasSyncedDirectory(node, offeredBy)).count() > voters.size() / 2)) {
+                .filter(node -> liveness.hasSyncedDirectory(node, offeredBy))
+                .count() >= Shards.majority(voters.size()))) {
             issuedKey = newest;
             loop.platform.directoryChanged();
         }

@@ -83,7 +83,7 @@ public record Grounds(Genesis genesis, List<Enrolment> successions, List<Handove
                     what + " has a bad signature from node " + seal.node());
         }
         long signed = seals.stream().map(Seal::node).distinct().filter(voters::contains).count();
-        ProofException.require(signed > voters.size() / 2,
+        ProofException.require(signed >= Shards.majority(voters.size()),
                 what + " is signed by only " + signed + " of its members " + voters);
     }
 

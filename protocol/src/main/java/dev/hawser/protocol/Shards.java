@@ -20,6 +20,11 @@ public final class Shards {
         return ordinal + DIRECTORY;
     }
 
+    /** The fewest of so many voters that are more than half. */
+    public static int majority(int voters) {
+        return voters / 2 + 1;
+    }
+
     public static WireWriter write(int shard, WireWriter out) {
         return out.number(ordinal(shard));
     }

@@ -53,7 +53,8 @@ public final class NodeVouch extends AdminCommand {
     /** An operator who vouches for one node at a time should not wait for a directory that cannot be back yet. */
     private boolean mayServe(ShardStatus directory) {
         return acceptLoss || directory.electorates().stream().allMatch(voters -> voters.stream()
-                .filter(node -> nodes.contains(node) || directory.isSure(node)).count() > voters.size() / 2);
+                .filter(node -> nodes.contains(node) || directory.isSure(node))
+                .count() >= Shards.majority(voters.size()));
     }
 
     private NodeStatus report(ClusterStatus status, int node) {

@@ -7,6 +7,7 @@ import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.NodeConfig;
+import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,7 +84,7 @@ public final class ClusterInitCommand extends HawserCommand {
         Topology topology = genesis.topology();
         boolean fragile = topology.shards().mapToObj(genesis::voters).anyMatch(voters -> voters.stream()
                 .collect(Collectors.groupingBy(id -> topology.node(id).spec().zone(), Collectors.counting())).values()
-                .stream().anyMatch(inZone -> voters.size() - inZone <= voters.size() / 2));
+                .stream().anyMatch(inZone -> voters.size() - inZone < Shards.majority(voters.size())));
         if (fragile) {
             terminal().note("hawser: warning: the loss of one zone would stop some shards;"
                     + " three or more zones of about equal size prevent that");

@@ -1,5 +1,6 @@
 package dev.hawser.node.admin;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure
         Outage worst = new Outage(List.of(), List.of(), List.of(), List.of(), 0);
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
-                    voters.size() / 2 + 1 - (int) voters.stream().filter(shard::isSure).count());
+                    Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isSure).count());
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {

@@ -1,6 +1,7 @@
 package dev.hawser.node.admin;
 
 import dev.hawser.directory.Placement;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.Comparator;
@@ -61,7 +62,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
     /** Whether a majority of sure members, of those that answered, is left without these nodes. */
     public boolean survivesWithout(Set<Integer> nodes) {
         return electorates().stream().allMatch(voters -> voters.stream()
-                .filter(node -> !nodes.contains(node) && isSure(node)).count() > voters.size() / 2);
+                .filter(node -> !nodes.contains(node) && isSure(node)).count() >= Shards.majority(voters.size()));
     }
 
     public boolean isSure(int node) {

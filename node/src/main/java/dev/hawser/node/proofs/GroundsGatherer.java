@@ -73,7 +73,7 @@ final class GroundsGatherer {
         List<Seal> seals = new ArrayList<>();
         for (int i = 0; i < voters.size(); i++) {
             answers.take().ifPresent(seals::add);
-            if (seals.size() > voters.size() / 2) {
+            if (seals.size() >= Shards.majority(voters.size())) {
                 return seals;
             }
         }

@@ -63,7 +63,7 @@ public final class Gate {
 
     /** Returns the frame's messages that pass, and counts the others. */
     public List<Verified> admit(Peer from, ByteBuffer bytes) {
-        if (from.keyRank() < membership.keyFloor(from.node())) {
+        if (membership.isRetired(from.node(), from.keyRank())) {
             return refuse(from, Rejection.RETIRED_KEY);
         }
         Frame frame;

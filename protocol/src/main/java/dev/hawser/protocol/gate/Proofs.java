@@ -1,6 +1,7 @@
 package dev.hawser.protocol.gate;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
@@ -49,7 +50,7 @@ public final class Proofs {
     }
 
     public boolean isRetired(Seal seal) {
-        return seal.signer().rank() < membership.keyFloor(seal.node());
+        return membership.isRetired(seal.node(), seal.signer().rank());
     }
 
     /** A term outlives the keys and members that elected it, so their retirement is judged against the shard's log. */
@@ -112,7 +113,7 @@ public final class Proofs {
             return Rejection.UNORDERED_ROSTER;
         }
         Set<Integer> nodes = signers.stream().map(Seal::node).collect(Collectors.toSet());
-        boolean majority = voters.stream().filter(nodes::contains).count() > voters.size() / 2;
+        boolean majority = voters.stream().filter(nodes::contains).count() >= Shards.majority(voters.size());
         return majority && nodes.size() == signers.size() ? null : Rejection.NO_QUORUM;
     }
 }

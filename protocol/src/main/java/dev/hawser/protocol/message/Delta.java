@@ -12,6 +12,10 @@ import java.util.function.Function;
 public record Delta(List<Entry> entries, Checkpoint checkpoint) {
     public static final int MAX_ENTRIES = 4096;
 
+    public int weight() {
+        return entries.stream().mapToInt(entry -> entry.body().weight()).sum();
+    }
+
     public void write(WireWriter out) {
         checkpoint.write(out.list(entries, Entry::write));
     }

@@ -108,8 +108,7 @@ public sealed interface Message {
     record Deltas(List<Delta> deltas) implements Message {
         @Override
         public int entryWeight() {
-            return deltas.stream().flatMap(delta -> delta.entries().stream()).mapToInt(entry -> entry.body().weight())
-                    .sum();
+            return deltas.stream().mapToInt(Delta::weight).sum();
         }
     }
 

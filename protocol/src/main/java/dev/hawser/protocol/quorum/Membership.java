@@ -32,8 +32,15 @@ public interface Membership {
     /** Whether the node is in any generation from the settled one to the newest. */
     boolean hosts(int shard, int node);
 
-    /** The lowest key rank not retired: 0 for a node that is not known, {@code KeyRank.NONE_VALID} once removed. */
+    /**
+     * The lowest key rank not retired: {@code KeyRank.NONE_VALID} once the node is removed, and for a node that is not
+     * known, the lowest of any authority in force.
+     */
     long keyFloor(int node);
+
+    default boolean isRetired(int node, long keyRank) {
+        return keyRank < keyFloor(node);
+    }
 
     /** The key of an authority epoch, retired or not, or null if it is not known. Epochs count from 0. */
     @Nullable
