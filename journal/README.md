@@ -30,6 +30,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Mending an index file](index-parity.md)
 - [Storing a seal once](shared-seals.md)
 - [Taking the store off the loop](store-off-the-loop.md)
+- [A pass for each node in place of the key](passes.md)
 - [Tuning the peers](peers.md)
 - [Placement in a few replica sets](placement.md)
 - [What we took from prior art and the first measurements](prior-art-and-measurements.md)

@@ -47,13 +47,11 @@ and we could not try it on hundreds of nodes, so the way that was measured there
 
 | Caveat | Why |
 |---|---|
-| A node that is cut off from the directory serves token reads for a revoked key | The only cure is for reads to wait for the directory, and then its outage is everyone's. |
 | A bundle restored with its `first-boot` file makes an empty disk look new | Such a replica is unsure, so it is one more old disk, within the minority that P8 allows. |
-| A retired node that is still a profile's seed gets a new client's key | Routes need a credential, so the key goes out before any floor is known. A cure is to fetch floors from two seeds with no credential, which costs every short command a handshake and shows the nodes to revoked tenants. The manual's threat model overstated this, and now says it. |
-| Every node that `status` asks sees the admin credential | The cure is a request signed for one node, in place of a bearer key. Not built. |
 | One node's pulse slows its peers' resends to one in 3 s | An honest congested node needs the same, and it matters only after a message is lost. |
 | Profiles go on trusting a stolen authority | A client has nothing else to tell the thief's successor from the real one. |
 | Two `keys revoke` commands at once can stop a shard | `keys enrol` undoes it, and nothing is lost. |
+| A needed member whose unprovable backlog exceeds its ration stalls the shard | It takes two other members down, a change of term and 240,000 entries missed, which at 61 a second is six times the repair grace. The cure is a tail kept on disk, in both the store and the chain. Checkpoints made ahead of need would die with the leader that held them. It loses nothing, and an alarm names the remedy. |
 | `--force` and `--accept-loss` lose data | They are not defaults, and say so. A forced removal is marked in `audit`. |
 
 ## A retired seed saw the key
@@ -64,5 +62,21 @@ certificate. A removed node keeps its certificate, and stays in every profile ma
 | Option | |
 |---|---|
 | Say so in the promises | Done at first. It is a leak under default settings, so that was no fix. |
-| Prove the key without showing it | Nodes store a hash of each key, so a removed node could undo any exchange built on that. It needs signing keys as credentials, a new stored format, and does nothing for HTTPS. Not built. |
+| Prove the key without showing it | Nodes store a hash of each key, so a removed node could undo any exchange built on that. It needs signing keys as credentials, a new stored format, and does nothing for HTTPS. Not built then. The stored format turned out to need no change: see [passes](passes.md). |
 | Ask for routes without the key, until two nodes give the same | Built. It costs a second handshake, which most clients need anyway, and shows the nodes' addresses to anyone with a client certificate. |
+
+## Third pass
+
+A third model compared the table with the code, field by field.
+
+| Gap | What it allowed | Fix | Test |
+|---|---|---|---|
+| Every node that was asked saw the key | **A leak** of all tenants to one member's key, or a removed seed's | [Passes](passes.md) | `PassTest` |
+| Routes left removed nodes out, and a client takes the word of a node newer than all in its routes | **Wrong answers and a leak.** While the others were unreachable, the removed node with the highest id took the client over and acknowledged an append. The client's tests missed it, since their mock did list removed nodes. | Routes list them, with no valid key | `RemovedSeedTest` |
+| A node that was cut off honoured a revoked key for ever | **A leak** of what that node holds | It turns clients away after `repair-grace` | `CutOffTest` |
+| Torture used only the admin profile | The check of routes never ran under faults | It uses a tenant's setup, and new clients | |
+
+**The cut-off node.** We had thought that the only cure was for reads to wait for the directory. But a shard's majority is
+enough to show that a node is in touch. The price is that the survivors of a lost majority stop serving token reads too. A
+few seconds would bound the leak better, and make every short partition an outage for reads. The repair grace is when the
+others give the node up, and needs no new setting.
