@@ -84,9 +84,16 @@ So scans double the time of a sync, in the disk's queue. The network and link th
 the collector's pauses, on a busy machine, were 4 to 17 ms. Two threads cost a seventh of the scan's
 speed for 4 ms, and were not kept.
 
-Own windows did no better than the kernel's on this scattered feed. They stay because they bound the request that `fio`
-showed to hurt, and the old windows were never fetched again after an eviction. A cold scan of one long stream beside
-appends was not measured.
+Own windows did no better than the kernel's on this scattered feed. They pay when a reader goes through the log in order,
+as `fio` did. At `a12342d`, with a switch, one command scanned a cold stream of 0.5 GB over and over, beside 25,000 appends a
+second. Each design had a new cluster and two trials of 6 s, with no time withheld:
+
+| | Scanned, MB/s | Append p50 / p99, ms | Latency limit |
+|---|---|---|---|
+| The kernel reads ahead | 246; 370 | 5.0 / 35; 4.2 / 30 | missed twice |
+| **Own windows** | 218; 291 | 4.5 / 17; 4.1 / 15 | held twice |
+
+So `PartReader` and its native calls stay: they halve the appends' p99, for up to a fifth of the scan's speed.
 
 **The 61 ms was not reproduced on a calm host,** and the run of `b5b7d79`, which misses, again had over two cores withheld. It and
 the first trial were also the first cold reads on a new virtual machine, whose memory is slow at first touch, which may matter. Bulk reads

@@ -36,7 +36,7 @@ successors, still pass years later.
 
 - **Only a member's reports are rationed** (1,024 a second from each peer, added after this review). Its other messages
   are bounded by the link alone.
-- **A follower's uncommitted tail is unbounded**, [on purpose](raft-without-trusted-numbers.md). A hostile leader can grow it.
+- **A follower's uncommitted tail was unbounded.** It has [since been bounded](uncommitted-tails.md).
 - **A leader can cut the same entries into different runs** for different followers. One whose run ends inside a later
   leader's run refuses it as a conflict.
 
@@ -84,3 +84,35 @@ hold tenants' names, which a node withholds until its directory is current, and 
 A cap on a follower's uncommitted tail was considered again and left out. With two members down, a third that is behind on
 an older term gets no checkpoint, so it must hold its whole backlog. A bound from the term's proof is no use, since a hostile
 candidate seals its own last position. The real fix is to keep the tail's metadata on disk.
+
+## A pass for structure
+
+A model that was new to the code followed one append and one forged frame from socket to disk. The path was as
+[the manual](../docs/architecture.md#one-append) gives it. It also searched the tree for repeated lines, unused methods,
+dead links and stale names. It found no unused method and no bug, and did not read most of `cli`, `client` or `node/http`.
+After the engine's split, two seeds' full traces were the same as before, byte for byte.
+
+| Found | Now |
+|---|---|
+| `Engine` also ordered the loop's turns and built reports | `Turns`, `Reporter` |
+| `ShardSet` also ran timers, and shared its array with `Loop` and `Prefetch` | `Timers`, `ShardTable` |
+| `HostedShard` also gave up damaged entries, and formatted evidence | `Repairs`, `Equivocation` |
+| `LocalCluster` also kept the folder's list of nodes, and torture had a copy of its thread pool | `ClusterFolder`, `Parallel` |
+| A shard's place in a table, on about thirty lines | `Shards.ordinal` |
+| A majority, twelve times; a retired key, four times | `Shards.majority`, `Membership.isRetired` |
+| The test of a vouch, and the choice between a sure majority and everyone, in both `Quorum` and `Tally` | `Quorum` alone |
+| Two default timeouts and a delta's weight, each twice; two classes named `Replica` on one path | once each; `StoredReplica` |
+| Scripted faults in four classes of several subjects, numbered from a list that is not here | sorted by subject, with no script changed |
+| No test of the window of campaigns, the back-off by terms, or the delay that counts as harmless | `StrainTest`. Each of the three fails when its guard is taken out. |
+| Copies that yield to late appends | [removed](moves.md#pacing-measured-again) |
+
+**Wrong guess:** that the pacing of copies and the store's own read-ahead could go too. Measured where each should matter,
+[both](moves.md#pacing-measured-again) [help](bulk-reads.md#what-it-costs-the-appends).
+
+| Left | Why |
+|---|---|
+| `Replica` and `Directory`, the longest classes of their modules | Each is one object's state, and much of it accessors. Another object in a replica is another cache miss for each entry. |
+| `ShardSet` calls back into `DirectoryDesk`, which uses it | The directory is itself a shard, so its commits have to come back up. |
+| The simulator's checks and the JavaScript verifier repeat rules | They are meant to be second implementations. |
+| The launcher and `NodeJvm` each choose a heap and a collector | One sizes a node that has its machine, and the other many that share one. The flags that they have in common are in `jvm/*.args`. |
+| Tests of live clusters run one class at a time | They choose free ports before they bind them, so side by side they could collide. |

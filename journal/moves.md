@@ -53,7 +53,7 @@ machine's cores waited for the host during the whole command, which took 40 to 1
 
 Only the first four rows can be compared. There the changes to the protocol alone gained nothing, and the flags gained a
 factor of four. The later runs follow the host more than the code: in the last, the p99 was 118 ms before the move began.
-So **pacing the copies has not been shown to help**, and it makes a move longer. The flags showed no cost at 45,000 appends
+So these runs do not show that pacing the copies helps; [later ones do](#pacing-measured-again). The flags showed no cost at 45,000 appends
 a second on five nodes (362 µs an append against 411, one run each on a busy host).
 
 Our wrong guess was that lost messages and their retry timers made the stall. Not tried: one node to a machine, where a
@@ -79,8 +79,8 @@ Given to the nodes alone, that flag made them silently ignore the start-up cache
 
 ## Yielding to appends
 
-A node starts copies eight times more rarely while over one append in twenty is late (`b5b7d79`). It never stops, since
-the move may be the cure. One run each at 10,000 appends a second:
+We had a node start copies eight times more rarely while over one append in twenty was late (`b5b7d79`). It never stopped,
+since the move may be the cure. One run each at 10,000 appends a second:
 
 | Build | p50 / p99, ms | Stall, ms | Took, s | Stolen, s |
 |---|---|---|---|---|
@@ -91,8 +91,8 @@ the move may be the cure. One run each at 10,000 appends a second:
 
 The later builds also have a faster hot path and a longer warm-up, and in each of their runs the load generator
 [paused itself](overload.md#the-generator-was-the-slow-part) for about 90 ms before the move began. So **yielding has not been shown to
-help** here. We kept it for nodes that are saturated, where it has not been measured. It paces each leader's own shards, so it
-does little when 300 shards have 300 leaders.
+help** here. It paces each leader's own shards, so it does little when 300 shards have 300 leaders. It was
+[removed](#pacing-measured-again) in `7c84d52`.
 
 ## What pacing costs
 
@@ -105,8 +105,29 @@ With a switch for it, seed 5, one run each on an overloaded machine (load averag
 | No node is late | 17 s | 12 s |
 
 So pacing costs 3 to 6 s, and the late nodes 12 to 15: each step of a move waits for its new members. Why the early run
-escaped that wait was not found. Pacing stays, since the figures under load were all taken with it; its benefit is still
-not shown.
+escaped that wait was not found.
+
+## Pacing, measured again
+
+Three mechanisms had no measured gain of their own, so each got a switch. `CAPACITY=50000 MEASURE=14 bench/run
+move-shards:10000`, at `a12342d` to `7c84d52`, on a new cluster each time, in this order. Nothing else ran on the machine, and
+at most 1 s was stolen in the first four runs; the last three ran back to back, and did not record it.
+
+| Paced | Yielding | `RareCases` | p50 / p99, ms | Stall, ms | Took, s | CPU µs an append |
+|---|---|---|---|---|---|---|
+| **no** | no | yes | 3.9 / 137 | 307 | 2.2 | 1,296 |
+| yes | yes | yes | 4.0 / 11 | 52 | 7.8 | 1,472 |
+| yes | no | **no** | 5.0 / 44 | 147 | 7.7 | 1,797 |
+| yes | no | yes | 5.2 / 47 | 114 | 8.3 | 1,825 |
+| yes | yes | yes | 4.7 / 32 | 101 | 8.4 | 1,760 |
+| yes | no | yes | 4.4 / 23 | 83 | 7.6 | 1,652 |
+| yes | yes | **no** | 5.8 / 40 | 134 | 9.0 | 2,006 |
+
+- **Pacing stays.** The one run without it missed both targets, and all six with it met them. We had expected to delete it.
+- **Yielding went.** With it the p99 was 11 to 40 ms, and without it 23 to 47. One build gave both 11 and 32.
+- **`RareCases` stays, with its gain still not shown** in latency. The traps that it prevents were seen, and the two runs
+  without it had the longest stalls of the six. A plain list in its place would name every kind of message, request and
+  reply, and go out of date unnoticed.
 
 ## Removal
 
