@@ -1,5 +1,6 @@
 # What hostile traffic costs a saturated cluster. The load offers twice CAPACITY unless a rate is given, and the attacker
-# sends as much as the cluster serves. It stands for another machine, so it has the last fifth of the cores to itself.
+# sends as much as the cluster has served in its best second. It stands for another machine, so it has the last fifth of
+# the cores to itself.
 
 volley_seconds=3
 cores=$(nproc)
@@ -15,13 +16,15 @@ cluster_beside_attacker() {
 # besieged ATTACK...: a line for each, from one load in which quiet spells and volleys take turns.
 # attack_NAME takes the arguments of Volleys.java, and prints how much it sent.
 besieged() {
-    local offered=${rate:-$((2 * CAPACITY))} volleys=$(((MEASURE / volley_seconds - 1) / 2)) attack served before sent
+    local offered=${rate:-$((2 * CAPACITY))} volleys=$(((MEASURE / volley_seconds - 1) / 2)) attack before sent
+    local served=0 last=warm
     ((volleys > 0)) || { echo "bench: $name needs a MEASURE of $((3 * volley_seconds)) or more" >&2 && return 1; }
     schedule
     MEASURE=$((2 * volley_seconds)) standard_load warm "$offered"
     await_loads
-    served=$(jq '[.timeline[].appends] | sort | .[length / 2]' "$work/warm.json")
     for attack; do
+        served=$(jq "[.timeline[].appends, $served] | max" "$work/$last.json")
+        last=$attack
         schedule
         standard_load "$attack" "$offered"
         before=$(refused_by_nodes)
