@@ -76,7 +76,7 @@ Five processes on six cores, 256 shards, 1,000 appends a second, every append ac
 A cap that refuses newcomers lets a few hundred idle sockets lock every peer out, so the oldest unauthenticated
 connection is evicted instead. A connection gets a TLS engine only once it starts to speak TLS. The first version bounded
 half-sent frames only for each connection, which allowed 4 MiB times 16,384 connections to anyone with a profile. A
-re-reading found that, and the bound now covers the port. We have not measured how much capacity a flood costs.
+re-reading found that, and the bound now covers the port. [What a flood costs](hostile-traffic.md) was measured later.
 
 Chains are checked by a short walk from the root instead of the JDK's PKIX validator, which always checks dates. Expired
 certificates have stopped Fabric's Raft nodes from talking, and then nothing can order a renewal.
