@@ -1,7 +1,5 @@
 package dev.hawser.sim.world;
 
-import static dev.hawser.sim.world.Scheduler.MILLI;
-
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.gate.Rejections;
@@ -15,8 +13,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import static dev.hawser.sim.world.Scheduler.MILLI;
 
 /** The links between processes, as the transport keeps them, and all that can go wrong on the way. */
 public final class Network {
@@ -118,13 +118,22 @@ public final class Network {
         }
     }
 
-    /** Hands bytes to a node now, as if they had come over a link from that peer. */
+    /** Hands bytes to a node now, as if from that peer. They skip its ration, so that every lie meets the gate. */
     public void deliver(Peer from, Boot to, byte[] bytes) {
+        hand(from, to, bytes, to.engine()::receive);
+    }
+
+    /** A frame reaches the end of its link. */
+    void arrive(Peer from, Boot to, byte[] bytes) {
+        hand(from, to, bytes, to.engine()::offer);
+    }
+
+    private void hand(Peer from, Boot to, byte[] bytes, BiConsumer<Peer, ByteBuffer> entrance) {
         Rejections rejections = to.engine().counters().rejections();
         boolean retired = from.keyRank() < to.engine().directory().keyFloor(from.node());
         long before = retired ? rejections.total(Rejection.RETIRED_KEY) : 0;
         world.trace(() -> to + " gets a frame from n" + from.node() + ", #" + Arrays.hashCode(bytes) % 1000);
-        to.engine().receive(from, ByteBuffer.wrap(bytes));
+        entrance.accept(from, ByteBuffer.wrap(bytes));
         long refused = retired ? rejections.total(Rejection.RETIRED_KEY) - before : 0;
         world.tell(watcher -> watcher.received(to, from, refused));
     }

@@ -48,7 +48,7 @@ final class Wire {
     void deliver() {
         while (!frames.isEmpty() && frames.getFirst().arrivesAt <= world.scheduler.now() && to.isAlive()
                 && !to.isPaused() && world.network.carries(from.machine, to.machine) && !to.engine().backlogged()) {
-            world.network.deliver(shown, to, frames.removeFirst().bytes);
+            world.network.arrive(shown, to, frames.removeFirst().bytes);
         }
         if ((roomAwaited || overflowed) && frames.size() < world.shape.roomFrames()) {
             boolean lostFrames = overflowed;
@@ -65,7 +65,7 @@ final class Wire {
         if (!stragglers.isEmpty()) {
             to.later(world.dice.spread(MILLI, 2 * SECOND), () -> {
                 if (world.network.carries(from.machine, to.machine)) {
-                    stragglers.forEach(frame -> world.network.deliver(shown, to, frame.bytes));
+                    stragglers.forEach(frame -> world.network.arrive(shown, to, frame.bytes));
                 }
             });
         }
