@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Key} as the directory knows it. */
 public record BearerKey(Key key) {
-    /** A plain key, as older clusters issued. It cannot sign, so every node that it is used at sees it. */
-    public static BearerKey generate(RandomGenerator random) {
+    /** A key that cannot sign, as the simulator uses. No command issues one, since every node that is asked sees it. */
+    public static BearerKey plain(RandomGenerator random) {
         byte[] secret = new byte[Key.PLAIN_BYTES];
         random.nextBytes(secret);
         return new BearerKey(Key.plain(secret));

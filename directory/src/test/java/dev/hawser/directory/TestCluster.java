@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
     final SplittableRandom random = new SplittableRandom(1);
     final List<SigningKey> authorities = new ArrayList<>(List.of(SigningKey.generate(random)));
-    final BearerKey adminKey = BearerKey.generate(random);
+    final BearerKey adminKey = BearerKey.plain(random);
     final Genesis genesis;
     final Directory directory;
     final List<Delta> log = new ArrayList<>();

@@ -135,7 +135,7 @@ class NodeTest {
 
     @Test
     void keyOperationsAreForAdminsAndCheckTheirInput() {
-        BearerKey key = BearerKey.generate(new SecureRandom());
+        BearerKey key = BearerKey.plain(new SecureRandom());
         long issuedAt = cluster.order(
                 new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(), "service"))).index();
         assertEquals(ErrorCode.FORBIDDEN, refusal(client.withKey(key.text(issuedAt)), "next-keys", new byte[0]));

@@ -129,7 +129,7 @@ class CodecTest {
     @Test
     void aBearerKeyHasOneSpelling() {
         for (int round = 0; round < ROUNDS; round++) {
-            BearerKey key = BearerKey.generate(dice);
+            BearerKey key = BearerKey.plain(dice);
             String text = key.text(round);
             assertEquals(key.hash(), BearerKey.parse(text).hash());
             assertEquals(round, BearerKey.parse(text).notBefore());

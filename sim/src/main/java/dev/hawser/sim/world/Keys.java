@@ -31,7 +31,7 @@ public final class Keys {
     private int used;
 
     Keys(Shape shape, Dice dice) {
-        BearerKey admin = BearerKey.generate(dice);
+        BearerKey admin = BearerKey.plain(dice);
         authorities.add(fresh());
         adminKey = admin.text(0);
         genesis = Genesis.create(IntStream.rangeClosed(1, shape.nodes()).mapToObj(Keys::spec).toList(), shape.shards(),
