@@ -74,6 +74,7 @@ A third model compared the table with the code, field by field.
 | Every node that was asked saw the key | **A leak** of all tenants to one member's key, or a removed seed's | [Passes](passes.md) | `PassTest` |
 | Routes left removed nodes out, and a client takes the word of a node newer than all in its routes | **Wrong answers and a leak.** While the others were unreachable, the removed node with the highest id took the client over and acknowledged an append. The client's tests missed it, since their mock did list removed nodes. | Routes list them, with no valid key | `RemovedSeedTest` |
 | A node that was cut off honoured a revoked key for ever | **A leak** of what that node holds | It turns clients away after `repair-grace` | `CutOffTest` |
+| That first fix gave a frozen node a new grace as it woke, and served again at the first pulse after a partition. The independent check found both on real processes. | The same leak, for longer | Frozen time counts, and the node first fetches the orders that it missed | `CutOffTest` |
 | Torture used only the admin profile | The check of routes never ran under faults | It uses a tenant's setup, and new clients | |
 
 **The cut-off node.** We had thought that the only cure was for reads to wait for the directory. But a shard's majority is

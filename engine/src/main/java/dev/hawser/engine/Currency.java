@@ -10,19 +10,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class Currency {
     private final ShardSet shards;
+    private final Loop loop;
+    private final long graceNanos;
     private volatile @Nullable String starting = "this node has just started";
-    private volatile @Nullable String cutOff;
-    private long inTouchAt;
+    private volatile String cutOff = "this node has been paused for longer than repair-grace";
+    private volatile long trustedUntil;
+    private long reviewedAt;
+    private long wokeAt;
+    private long outOfTouchAt;
 
     Currency(ShardSet shards) {
         this.shards = shards;
-        inTouchAt = shards.loop.now();
+        loop = shards.loop;
+        graceNanos = TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis());
+        reviewedAt = loop.now();
+        wokeAt = reviewedAt;
+        outOfTouchAt = reviewedAt;
+        trustedUntil = reviewedAt + graceNanos;
     }
 
-    /** Why the copy cannot be trusted, or null if it can. From any thread. */
+    /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
     @Nullable
     String trouble() {
-        return shards.anySure() || starting == null ? cutOff : starting;
+        if (!shards.anySure() && starting != null) {
+            return starting;
+        }
+        return loop.platform.nanos() - trustedUntil > 0 ? cutOff : null;
     }
 
     void review() {
@@ -30,13 +43,23 @@ final class Currency {
             boolean level = shards.all().isEmpty() && hasPeers() && !isBehindPeers();
             starting = level ? null : explain("serves none of its shards yet", "is still catching up on the directory");
         }
-        long now = shards.loop.now();
-        if (isInTouch()) {
-            inTouchAt = now;
+        renewTrust(loop.now());
+    }
+
+    private void renewTrust(long now) {
+        long failure = loop.settings.failureNanos();
+        wokeAt = now - reviewedAt > failure ? now : wokeAt;
+        reviewedAt = now;
+        // Pulses from before a pause seem recent for a while after it.
+        boolean inTouch = now - wokeAt > failure * 3 / 2 && isInTouch();
+        outOfTouchAt = inTouch ? outOfTouchAt : now;
+        boolean lapsed = now - trustedUntil > 0;
+        // A peer's directory version is only its word, so it cannot hold this node back for ever.
+        if (inTouch && (!lapsed || !isBehindPeers() || now - outOfTouchAt > graceNanos)) {
+            trustedUntil = now + graceNanos;
+        } else if (lapsed) {
+            cutOff = explain("has been out of touch for longer than repair-grace", "has no peers, or is behind them");
         }
-        cutOff = now - inTouchAt > TimeUnit.MILLISECONDS.toNanos(shards.loop.settings.repairGraceMillis())
-                ? explain("has reached no majority for longer than repair-grace", "has no peers")
-                : null;
     }
 
     /** A shard's majority will do, so that an outage of the directory stops no other shard. */
@@ -49,7 +72,7 @@ final class Currency {
     private String explain(String withShards, String without) {
         return shards.all().isEmpty()
                 ? "this node " + without
-                : "node " + shards.loop.self() + " " + withShards + ". For one, "
+                : "node " + loop.self() + " " + withShards + ". For one, "
                         + shards.all().getLast().refusal().message();
     }
 
@@ -58,6 +81,6 @@ final class Currency {
     }
 
     boolean isBehindPeers() {
-        return !shards.liveness.peers(pulse -> pulse.directoryVersion() > shards.loop.directory.version()).isEmpty();
+        return !shards.liveness.peers(pulse -> pulse.directoryVersion() > loop.directory.version()).isEmpty();
     }
 }

@@ -45,6 +45,43 @@ class CutOffTest {
     }
 
     @Test
+    void timeSpentFrozenCountsTowardsTheGrace() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.e.boot().pause(true);
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE - SECOND);
+            s.e.boot().pause(false);
+            s.run(SECOND + 100 * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aNodeThatIsBackServesOnlyOnceItHasTheOrdersThatItMissed() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE + SECOND);
+            Stage.Dam orders = s.dam((_, to, message) -> to == s.e.node && (message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard bound && bound.shard() == Shards.DIRECTORY)));
+            s.network.heal();
+            for (int i = 0; i < 100; i++) {
+                s.run(GRACE / 200);
+                assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            }
+            orders.remove();
+            s.settle();
+            s.run(100 * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
     void aDirectoryWithoutALeaderStopsNoTokenRead() {
         Stage.play(1, SHAPE, s -> {
             String token = s.commit().token();
