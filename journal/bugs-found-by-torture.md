@@ -1,7 +1,8 @@
 # Bugs found by torture
 
 A model that had not read the consensus, engine or storage code wrote the checker, from the promises and the client API,
-and committed it before it read them. No run below broke a safety promise. What torture found was about progress.
+and committed it before it read them. No run below broke one of P1 to P9. What torture found was about progress,
+and about how long a node that is cut off honours a revoked key.
 
 ## Findings
 
@@ -100,8 +101,10 @@ Promises that torture's rules do not cover:
 | P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/scale.md#power-cuts) |
 | P3; floods at a bounded cost; the alarm for two signed histories | Torture forges and floods nothing. | hostile seeds, for frames |
 | P7 for receipts, exports and HTTP feeds | Trespasses are appends, reads, client-port feeds and lookups. | |
-| P9 for `keys revoke` and `keys enrol`; a paused twin | Never run. | `RotationTest` for enrolment; the simulator for twins |
-| `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Never run. | `MembershipTest`, `AccountsTest` |
+| P9 for `keys revoke` and `keys enrol`; a paused twin | Not among the command's faults. | `RotationTest` for enrolment; the simulator for twins |
+| `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Not among the command's faults. | `MembershipTest`, `AccountsTest` |
+| A pass opens one node only; an old key's connections close in 24 s; a node that is cut off refuses after `repair-grace` | No fault lasts that long, and no trespass shows a pass to the wrong node. | `PassTest`, `CutOffTest` |
+| A new client finds the cluster from old seeds | Its refusals count as inconclusive. | `RoutingTest`, `RemovedSeedTest` |
 | A receipt can be had at any time after the append | A refused request is not recorded. | |
 | `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
 | Server-sent events | Feeds are checked only in Java. | `FeedsTest`, `HttpClusterTest` |
@@ -109,7 +112,7 @@ Promises that torture's rules do not cover:
 
 ## A third check
 
-A model that wrote none of the server made [the runs in the manual](../docs/torture.md#results). They broke no promise.
+A model that wrote none of the server ran commit f358da4 for 77 minutes and 632 faults, and no rule was broken.
 First it read each change to an existing test since e33630a, and tightened three.
 
 | Change | Judgement |
@@ -129,6 +132,39 @@ Left at the time; the first two were [fixed later](trust-gaps.md#second-pass):
   frame has arrived can be counted so. No alert uses that count.
 - The 300 moves of scenario `moves` took 26 s, against 8.2 s in the second check. Copying is now paced, and the simulator
   shared the cores; [pacing explains little of it](moves.md#what-pacing-costs).
+
+## A last check
+
+A model that wrote none of the server made [the runs in the manual](../docs/torture.md#results). It first read the changes since
+ff2f016 for ways to break a promise, and added faults for them to a scratch copy of torture. Five short trials on 422b894, seeds
+499000001 to 499000005, found two bugs. Both were fixed in 9ae16c4, and `CutOffTest` scripts them.
+
+| Finding | How it showed | Cause |
+|---|---|---|
+| A frozen node got a second `repair-grace` | Cut off and frozen for 26 s, with a grace of 20 s, it served a revoked key until 46.5 s. | After a pause, old pulses count as recent for a moment, so that the node starts no election. That also counted as being in touch. |
+| A node served a revoked key again as its partition healed | One token read in each of two tries. | It resumed at the first pulse, before it had the orders that it had missed. |
+
+One trial failed by its own mistake. It took a node whose key was revoked for a cut-off one, but such a node may still pass HTTPS
+requests on to the majority.
+
+Seed 500000009 failed because its pager of all tenants was too slow, and it was not run again. Under load that reader's pages took
+54 to 409 ms, as medians of 20 s, and it needed about 70 ms to keep up. Side by side at that rate, with only clock jumps, ff2f016
+and 9ae16c4 took 40.5 and 39.7 ms, so the changes had not slowed it. The rule cannot tell a slow reader from a stuck one.
+
+With large events, one partition stalled a shard for 8.3 s, two seconds after the load began. The same load on a calmer machine
+did not repeat that. On ff2f016 and 9ae16c4, a partition stalled for 629 and 583 ms, and two faults at once for 4.0 and 7.0 s.
+
+| Change to a test since ff2f016 | Judgement |
+|---|---|
+| The scripted faults were split and renamed | As strict. Compared method by method, none was lost, and none differs but for a helper that moved. |
+| One test of `Throttle` was removed | The method that it tested went with it. |
+| Torture's clients are a tenant's, show passes, and include new ones | Stricter. But it no longer sends a key itself to the client port; `StoredClusterTest` and the simulator use plain keys. |
+| Four planted bugs follow the code that they patch | As strict: each is still caught. |
+| The simulator's links go through the ration | Stricter. Lies skip it, so each still meets the gate. |
+| Hostile traffic is measured in volleys, from reserved cores | Stricter in its rates and its saturated baseline. It would understate harm that outlasts a volley, or that takes over 3 s to build. |
+
+Left as it is: a node with no shards takes any peer for being in touch, even one that is cut off with it. It holds no events, but
+can go on telling a revoked key its tenant's shards.
 
 ## Can it fail?
 
