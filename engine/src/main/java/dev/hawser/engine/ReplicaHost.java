@@ -26,9 +26,12 @@ final class ReplicaHost implements Host, Peers {
     private static final long CHORE_NANOS = 3_000_000;
     /** A node that lags is handing its shards over, and their appends are slow until it has. */
     private static final long LAGGING_CHORE_NANOS = CHORE_NANOS / 8;
+    /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
+    private static final int YIELDING = 8;
     private static final int CHORES_AT_ONCE = 16;
 
     final CampaignWindow campaigns;
+    final Throttle throttle;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -42,14 +45,15 @@ final class ReplicaHost implements Host, Peers {
     private long copiedAt;
 
     ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp, Pacer pacer) {
+        this.pacer = pacer;
+        copiedAt = loop.now();
+        throttle = new Throttle(loop.settings, loop.now());
         this.loop = loop;
         this.flusher = flusher;
         this.liveness = liveness;
         this.catchUp = catchUp;
-        this.pacer = pacer;
         timing = new Timing(loop.settings.failureNanos());
         nextChoreAt = loop.now();
-        copiedAt = loop.now();
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
                 + " uncommitted entries than this node has room for. If its shards are down, start their other members"
                 + " or raise `memory` here; if not, suspect that node"));
@@ -187,7 +191,7 @@ final class ReplicaHost implements Host, Peers {
     @Override
     public boolean mayStartCopy() {
         long gap = (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
-        if (loop.now() - copiedAt < gap || !mayStartChore()) {
+        if (loop.now() - copiedAt < (throttle.appendsAreLate() ? YIELDING * gap : gap) || !mayStartChore()) {
             return false;
         }
         copiedAt = loop.now();

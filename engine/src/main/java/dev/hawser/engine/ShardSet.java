@@ -40,7 +40,7 @@ final class ShardSet {
         this.host = host;
         this.repairs = repairs;
         waits = new Waits(loop);
-        throttle = new Throttle(loop.settings, loop.now());
+        throttle = host.throttle;
         fairQueue = new FairQueue(loop::now, throttle::targetNanos, loop::later);
         timers = new Timers(loop);
     }

@@ -23,6 +23,9 @@ final class Throttle {
     private long periodEnd;
     private long periods;
     private int slowPeriods;
+    private int appends;
+    private int lateAppends;
+    private boolean appendsAreLate;
     private long quickest = Long.MAX_VALUE;
     private long quickestOfAge = Long.MAX_VALUE;
     private long quickestOfLastAge = Long.MAX_VALUE;
@@ -37,6 +40,13 @@ final class Throttle {
 
     void served(long tookNanos) {
         quickest = Math.min(quickest, tookNanos);
+        appends++;
+        lateAppends += tookNanos > norm() + toleranceNanos ? 1 : 0;
+    }
+
+    /** Whether more than one append in twenty was late in the last period, so that work which can wait should. */
+    boolean appendsAreLate() {
+        return appendsAreLate;
     }
 
     /** How long an append may take before it shows a queue that a heavy tenant should not add to. */
@@ -69,6 +79,9 @@ final class Throttle {
             limit = Math.min(mostBytes, limit + limit / 16);
         }
         quickest = Long.MAX_VALUE;
+        appendsAreLate = lateAppends > Math.max(1, appends / 20);
+        appends = 0;
+        lateAppends = 0;
         if (++periods % PERIODS_PER_AGE == 0) {
             quickestOfLastAge = quickestOfAge;
             quickestOfAge = Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package dev.hawser.engine;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,16 @@ class ThrottleTest {
         pass(5, 3);
         assertTrue(pass(20, 200) < most / 8);
         assertEquals(most, pass(50, 3));
+    }
+
+    @Test
+    void lateAppendsShowWithinOnePeriodButOneAloneDoesNot() {
+        pass(5, 3, 4, 80);
+        assertFalse(throttle.appendsAreLate());
+        pass(1, 3, 80, 80);
+        assertTrue(throttle.appendsAreLate());
+        pass(1, 3);
+        assertFalse(throttle.appendsAreLate());
     }
 
     @Test
