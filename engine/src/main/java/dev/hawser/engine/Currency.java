@@ -58,15 +58,14 @@ final class Currency {
         if (inTouch && (!lapsed || !isBehindPeers() || now - outOfTouchAt > graceNanos)) {
             trustedUntil = now + graceNanos;
         } else if (lapsed) {
-            cutOff = explain("has been out of touch for longer than repair-grace", "has no peers, or is behind them");
+            cutOff = explain("has been out of touch for longer than repair-grace", "is cut off from the directory");
         }
     }
 
     /** A shard's majority will do, so that an outage of the directory stops no other shard. */
     private boolean isInTouch() {
-        return shards.liveness.directoryHops() < Pulse.UNREACHABLE_HOPS || (shards.all().isEmpty()
-                ? hasPeers()
-                : shards.all().stream().anyMatch(shard -> shard.replica.reachesMajority()));
+        return shards.liveness.directoryHops() < Pulse.UNREACHABLE_HOPS
+                || shards.all().stream().anyMatch(shard -> shard.replica.reachesMajority());
     }
 
     private String explain(String withShards, String without) {

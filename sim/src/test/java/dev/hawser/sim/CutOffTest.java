@@ -19,9 +19,13 @@ import org.junit.jupiter.api.Test;
 /** A node that cannot hear of a revocation honours the key for one grace period at most. */
 class CutOffTest {
     private static final long GRACE = 10 * SECOND;
-    private static final Shape PLAIN = Shape.plain(5, 5, 1);
-    private static final Shape SHAPE = new Shape(5, 5, 1, PLAIN.linkNanos(), PLAIN.syncNanos(), PLAIN.roomFrames(),
-            GRACE / MILLI, false, false, false);
+    private static final Shape SHAPE = shape(5);
+
+    private static Shape shape(int nodes) {
+        Shape plain = Shape.plain(nodes, 5, 1);
+        return new Shape(nodes, 5, 1, plain.linkNanos(), plain.syncNanos(), plain.roomFrames(), GRACE / MILLI, false,
+                false, false);
+    }
 
     @Test
     void aMinorityStopsServingAKeyThatWasRevokedWithoutIt() {
@@ -78,6 +82,20 @@ class CutOffTest {
             s.settle();
             s.run(100 * MILLI);
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void aNodeWithNoShardsIsNotKeptInTouchByPeersThatAreCutOffWithIt() {
+        Stage.play(1, shape(11), s -> {
+            Machine spare = s.nodes.stream().filter(node -> s.replica(node) == null
+                    && node.boot().engine().replica(Shards.DIRECTORY) == null).findAny().orElseThrow();
+            Request locate = new Request.Locate(s.key, Stage.TENANT);
+            assertInstanceOf(Reply.Located.class, s.ask(spare, locate));
+            int peer = spare.boot().engine().directory().peersOf(spare.node).keySet().iterator().next();
+            s.isolate(spare, s.world.machine(peer));
+            s.run(2 * GRACE);
+            assertRefused(s.ask(spare, locate), ErrorCode.UNAVAILABLE);
         });
     }
 
