@@ -104,7 +104,7 @@ After the engine's split, two seeds' full traces were the same as before, byte f
 | Two default timeouts and a delta's weight, each twice; two classes named `Replica` on one path | once each; `StoredReplica` |
 | Scripted faults in four classes of several subjects, numbered from a list that is not here | sorted by subject, with no script changed |
 | No test of the window of campaigns, the back-off by terms, or the delay that counts as harmless | `StrainTest`. Each of the three fails when its guard is taken out. |
-| Copies that yield to late appends | [removed](moves.md#pacing-measured-again) |
+| Copies that yield to late appends | removed, and [put back](moves.md#yielding-came-back) |
 
 **Wrong guess:** that the pacing of copies and the store's own read-ahead could go too. Measured where each should matter,
 [both](moves.md#pacing-measured-again) [help](bulk-reads.md#what-it-costs-the-appends).

@@ -92,7 +92,7 @@ since the move may be the cure. One run each at 10,000 appends a second:
 The later builds also have a faster hot path and a longer warm-up, and in each of their runs the load generator
 [paused itself](overload.md#the-generator-was-the-slow-part) for about 90 ms before the move began. So **yielding has not been shown to
 help** here. It paces each leader's own shards, so it does little when 300 shards have 300 leaders. It was
-[removed](#pacing-measured-again) in `7c84d52`.
+[removed](#pacing-measured-again) in `7c84d52`, and [put back](#yielding-came-back).
 
 ## What pacing costs
 
@@ -128,6 +128,19 @@ at most 1 s was stolen in the first four runs; the last three ran back to back, 
 - **`RareCases` stays, with its gain still not shown** in latency. The traps that it prevents were seen, and the two runs
   without it had the longest stalls of the six. A plain list in its place would name every kind of message, request and
   reply, and go out of date unnoticed.
+
+## Yielding came back
+
+**Wrong guess.** We had read overlapping single runs as no effect. Without yielding, three runs at 12,000 appends a second gave
+a p99 of 77, 80 and 94 ms, so we ran the builds in turn on a machine of their own.
+
+| Build | p99, ms | Stall, ms | Took, s |
+|---|---|---|---|
+| With it (`ff2f016`) | 42, 48, 46 | 102, 135, 119 | 10.3 to 10.7 |
+| Without (`9ae16c4`; the host was busier in the first and third) | 96, 60, 79 | 268, 172, 304 | 8.4 to 8.8 |
+| With it again (`bd015e1`, afterwards) | 48, 40, 46 | 174, 103, 124 | 10.2 to 10.4 |
+
+It costs two seconds here, and more on a machine whose appends are always late.
 
 ## Removal
 

@@ -66,3 +66,7 @@ The cluster should be normal 5 s after an overload. It was in one run of three. 
 | `e6f81a0` | 44, 48, 120, 39, 49, 72, 55, 46, 19 | Its cores waited 154 s for the host in 81 s. |
 
 So in both misses the machine had become slower. The probe covered only the first two of those seconds, and neither cause is proved.
+
+Later, on a calm host, seven runs in a row missed: three of `ff2f016` and four of `9ae16c4`, with a p99 of mostly 60 to 170 ms for
+the ten seconds afterwards. At 13.4 KB an append, each writes about 16 GB in 22 s, which is past this disk's burst. With the data in memory, two runs of
+`bd015e1` were normal after 1 s. So the disk is the cause, and the node's own queues drain in time.
