@@ -9,11 +9,26 @@ import java.util.List;
 public sealed interface Reply {
     void write(WireWriter out);
 
-    /** The events are committed; {@code version} is that of the last one. */
-    record Appended(long version, String token, boolean duplicate) implements Reply {
+    /**
+     * All of the append's events are committed.
+     *
+     * @param version that of the last one
+     * @param written how many of them this request added; those before them were already in the stream
+     */
+    record Appended(long version, String token, int written) implements Reply {
+        /** For an append of one event. */
+        public Appended(long version, String token, boolean duplicate) {
+            this(version, token, duplicate ? 0 : 1);
+        }
+
+        /** Whether every event was already there. */
+        public boolean duplicate() {
+            return written == 0;
+        }
+
         @Override
         public void write(WireWriter out) {
-            out.u8(0).number(version).string(token).bool(duplicate);
+            out.u8(0).number(version).string(token).number(written);
         }
     }
 
@@ -99,7 +114,7 @@ public sealed interface Reply {
     static Reply read(WireReader in) {
         int many = 1 << 20;
         return switch (in.u8()) {
-            case 0 -> new Appended(in.number(), in.string(), in.bool());
+            case 0 -> new Appended(in.number(), in.string(), in.smallNumber());
             case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
                     in.smallNumber());
             case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool());

@@ -226,6 +226,6 @@ final class Appends {
         String token = shard.id == Shards.DIRECTORY
                 ? ""
                 : new Token(shard.id, position).encode(loop.cluster(), append.draft.tenantId());
-        return new Reply.Appended(version, token, duplicate);
+        return new Reply.Appended(version, token, duplicate ? 0 : append.draft.eventKeys().size());
     }
 }

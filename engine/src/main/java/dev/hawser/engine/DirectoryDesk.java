@@ -178,7 +178,7 @@ final class DirectoryDesk {
             boolean late = loop.now() - submitted.at > shards.host.timing().patience();
             if (applied || late) {
                 submitted.reply.accept(applied
-                        ? new Reply.Appended(submitted.index, "", false)
+                        ? new Reply.Appended(submitted.index, "", 1)
                         : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the order is committed, and not yet in force"));
             }
             return applied || late;

@@ -53,7 +53,7 @@ final class HttpMessages {
         }
         if (!(request instanceof Request.Read read)) {
             return new Reply.Appended(body.required("version").asLong(), body.required("token").asText(),
-                    body.required("duplicate").asBoolean());
+                    body.required("written").asInt());
         }
         List<StoredEvent> events = new ArrayList<>();
         for (JsonNode event : body.required("events")) {

@@ -66,7 +66,8 @@ public final class AppendCommand extends HawserCommand {
             }
             terminal().println(json()
                     ? "{\"version\":" + done.version() + ",\"token\":\"" + done.token() + "\",\"duplicate\":"
-                            + done.duplicate() + ",\"id\":" + EventText.quote(event.id()) + "}"
+                            + done.duplicate() + ",\"written\":" + done.written() + ",\"id\":"
+                            + EventText.quote(event.id()) + "}"
                     : (done.duplicate() ? "already there as version " : "version ") + done.version() + ", token "
                             + done.token());
         }

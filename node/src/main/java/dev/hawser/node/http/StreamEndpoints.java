@@ -75,6 +75,7 @@ final class StreamEndpoints {
             json.writeNumberField("version", appended.version());
             json.writeStringField("token", appended.token());
             json.writeBooleanField("duplicate", appended.duplicate());
+            json.writeNumberField("written", appended.written());
         }));
     }
 

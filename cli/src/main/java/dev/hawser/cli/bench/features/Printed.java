@@ -22,7 +22,7 @@ final class Printed {
     static Reply.Appended appended(byte[] json) throws IOException {
         JsonNode fields = Json.MAPPER.readTree(json);
         return new Reply.Appended(fields.required("version").asLong(), fields.required("token").asText(),
-                fields.required("duplicate").asBoolean());
+                fields.required("written").asInt());
     }
 
     /** The events of these pages. Those that name no origin are given this one. */

@@ -95,7 +95,7 @@ final class HttpLinks implements AutoCloseable {
         }
         String token = body.path("token").asText();
         if (!(request instanceof Request.Read read)) {
-            return new Reply.Appended(body.path("version").asLong(), token, body.path("duplicate").asBoolean());
+            return new Reply.Appended(body.path("version").asLong(), token, body.path("written").asInt());
         }
         List<StoredEvent> events = new ArrayList<>();
         for (JsonNode fields : body.path("events")) {
