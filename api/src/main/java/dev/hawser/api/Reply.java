@@ -3,6 +3,8 @@ package dev.hawser.api;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** A node's answer to a {@link Request}. */
@@ -51,11 +53,23 @@ public sealed interface Reply {
      *
      * @param through the index to continue after
      * @param more whether committed entries follow it
+     * @param anchors in log order, the entries at which a reader of this page may stop
      */
-    record FeedPage(List<StoredEvent> events, long through, boolean more) implements Reply {
+    record FeedPage(List<StoredEvent> events, long through, boolean more, List<Anchor> anchors) implements Reply {
+        public FeedPage(List<StoredEvent> events, long through, boolean more) {
+            this(events, through, more, List.of());
+        }
+
+        /** The entry at an index. Its fingerprint is unknown unless it is one of the anchors. */
+        public Anchor anchorAt(long index) {
+            Anchor unknown = new Anchor(index, Anchor.UNKNOWN);
+            int at = Collections.binarySearch(anchors, unknown, Comparator.comparingLong(Anchor::index));
+            return at < 0 ? unknown : anchors.get(at);
+        }
+
         @Override
         public void write(WireWriter out) {
-            out.u8(2).list(events, StoredEvent::write).number(through).bool(more);
+            out.u8(2).list(events, StoredEvent::write).number(through).bool(more).list(anchors, Anchor::write);
         }
     }
 
@@ -117,7 +131,8 @@ public sealed interface Reply {
             case 0 -> new Appended(in.number(), in.string(), in.smallNumber());
             case 1 -> new Page(in.list(many, StoredEvent::read), in.number(), in.number(), in.string(),
                     in.smallNumber());
-            case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool());
+            case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
+                    in.list(many, Anchor::read));
             case 3 -> new Located(ShardRange.read(in));
             case 4 -> new Routes(in.number(),
                     in.list(many, from -> new NodeRoute(from.smallNumber(), from.string(), from.number())),

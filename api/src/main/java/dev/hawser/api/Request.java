@@ -37,6 +37,9 @@ public sealed interface Request {
      */
     record Read(String key, String tenant, String stream, long from, int limit, boolean backward,
             @Nullable String token) implements Request {
+        /** No stream reaches this version, so a forward read from it gives an empty page. */
+        public static final long PAST_THE_END = WireReader.MAX_NUMBER - 1;
+
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(1).string(shown).string(tenant).string(stream).number(from).number(limit).bool(backward)
@@ -50,14 +53,27 @@ public sealed interface Request {
      * @param tenant null for every tenant, which takes a credential for all of them
      * @param stream null for every stream
      * @param waitMillis how long to wait for new events when there are none; with 0 the read is linearizable
+     * @param seen the last entry that the reader has seen. A log that does not hold it is another history: the request
+     *     is refused.
      */
     record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
-            int waitMillis) implements Request {
+            int waitMillis, Anchor seen) implements Request {
+        /** For a reader that has only an index. */
+        public Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
+                int waitMillis) {
+            this(key, tenant, stream, shard, after, limit, waitMillis, new Anchor(after, Anchor.UNKNOWN));
+        }
+
+        public Feed withLimit(int events) {
+            return new Feed(key, tenant, stream, shard, after, events, waitMillis, seen);
+        }
+
         @Override
         public void write(WireWriter out, String shown) {
             out.u8(2).string(shown).optional(tenant, (text, to) -> to.string(text))
                     .optional(stream, (text, to) -> to.string(text))
                     .number(shard).number(after).number(limit).number(waitMillis);
+            seen.write(out);
         }
     }
 
@@ -110,7 +126,7 @@ public sealed interface Request {
             case 1 -> new Read(in.string(), in.string(), in.string(), in.number(), in.smallNumber(), in.bool(),
                     in.optional(WireReader::string));
             case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
-                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber());
+                    in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(), Anchor.read(in));
             case 3 -> new Locate(in.string(), in.string());
             case 4 -> new Routes(in.string());
             case 5 -> new Call(in.string(), in.string(), in.bytes());
