@@ -10,6 +10,7 @@
   <modules>
     <module>api</module>
     <module>protocol</module>
+    <module>peer</module>
     <module>consensus</module>
     <module>storage</module>
     <module>directory</module>

@@ -6,7 +6,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>hawser-protocol</artifactId>
-  <description>Entries, seals, proofs, peer messages, and the gate that verifies them.</description>
+  <description>Entries, seals, tokens and the proofs that a client checks.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
 
   <dependencies>
     <dependency>

@@ -17,6 +17,7 @@ import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Membership;
+import dev.hawser.protocol.trust.Handover;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class Directory implements Membership {
     private final Proofs proofs;
     private final Authenticator authenticator;
     private final AtomicLongArray changedAt;
+    private final Handovers handovers = new Handovers();
     private volatile Position position;
     private volatile Reply.@Nullable Routes routes;
 
@@ -68,6 +70,7 @@ public final class Directory implements Membership {
         if (rejection != null) {
             return new Applied(rejection, false, Set.of());
         }
+        handovers.addFrom(delta);
         Topology before = topology();
         for (Entry entry : fresh) {
             if (entry.body() instanceof Batch batch) {
@@ -201,6 +204,11 @@ public final class Directory implements Membership {
     /** Each authority's signature on the next, for epochs 1, 2 and so on. */
     public List<Enrolment> successions() {
         return topology().authorities().stream().flatMap(each -> Stream.ofNullable(each.succession())).toList();
+    }
+
+    /** The proof of who a generation of the directory's members are, or null if this copy does not show it. */
+    public @Nullable List<Handover> handoversTo(int generation) {
+        return handovers.leadingTo(generation);
     }
 
     public Reply.Routes routes() {

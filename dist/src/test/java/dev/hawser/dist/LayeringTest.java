@@ -39,7 +39,7 @@ class LayeringTest {
             Map.entry("engine", "wire api protocol consensus storage directory"),
             Map.entry("proof", "wire api protocol storage directory"),
             Map.entry("transport", "wire api"),
-            Map.entry("client", "wire api transport"),
+            Map.entry("client", "wire api protocol transport"),
             Map.entry("node", "wire api protocol storage directory engine proof transport client"));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",

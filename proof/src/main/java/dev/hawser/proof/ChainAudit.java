@@ -9,6 +9,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
 
 /** Checks one shard's runs from its first entry on, as a follower would have when they were sent. */

@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.trust.ProofException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

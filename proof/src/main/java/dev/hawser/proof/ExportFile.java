@@ -1,6 +1,7 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.Formats;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,6 +2,7 @@ package dev.hawser.proof;
 
 import dev.hawser.api.Limits;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.storage.FolderScan;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.wire.MalformedException;

@@ -13,6 +13,7 @@ import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.Formats;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;

@@ -3,6 +3,7 @@ package dev.hawser.proof;
 import dev.hawser.directory.Genesis;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.trust.ProofException;
 
 /** The one thing that a verifier takes on trust: which cluster it is dealing with. */
 public sealed interface TrustRoot {

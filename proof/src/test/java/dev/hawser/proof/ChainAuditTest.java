@@ -10,6 +10,7 @@ import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

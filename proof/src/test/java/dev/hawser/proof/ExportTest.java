@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

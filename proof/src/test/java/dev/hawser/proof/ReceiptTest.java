@@ -11,18 +11,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.Genesis;
+import dev.hawser.directory.Handovers;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,8 +111,11 @@ class ReceiptTest {
         Delta first = world.moveDirectory(List.of(4, 5, 6, 7, 8), world.directoryMembers.subList(0, 3));
         world.rotateAuthority();
         Delta second = world.moveDirectory(List.of(9, 10, 11, 12, 13), List.of(6, 7, 8));
-        assertEquals(world.handovers, Handover.lineage(2, Stream.of(first, second)));
-        assertNull(Handover.lineage(2, Stream.of(second)));
+        Handovers seen = new Handovers();
+        seen.addFrom(second);
+        assertNull(seen.leadingTo(2));
+        seen.addFrom(first);
+        assertEquals(world.handovers, seen.leadingTo(2));
 
         Grounds grounds = world.grounds(List.of(new Attestation.Seats(entry.shard(), 3, List.of(20, 21, 22))),
                 List.of(9, 11, 13));

@@ -30,6 +30,7 @@ import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;
 import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.trust.Handover;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;

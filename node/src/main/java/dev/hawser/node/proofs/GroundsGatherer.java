@@ -6,34 +6,25 @@ import dev.hawser.directory.Placement;
 import dev.hawser.directory.Tenant;
 import dev.hawser.proof.Attestation;
 import dev.hawser.proof.Grounds;
-import dev.hawser.proof.Handover;
-import dev.hawser.proof.ProofException;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.storage.Store;
-import dev.hawser.wire.WireReader;
+import dev.hawser.protocol.trust.Handover;
+import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.IntStream;
 
 /** Collects a tenant's {@link Grounds}: the directory members' seals, and the proof of who those members are. */
 final class GroundsGatherer {
-    private record Lineage(int generation, List<Handover> handovers) {}
-
     private final Directory directory;
-    private final Store store;
-    private volatile Lineage lineage = new Lineage(0, List.of());
 
-    GroundsGatherer(Directory directory, Store store) {
+    GroundsGatherer(Directory directory) {
         this.directory = directory;
-        this.store = store;
     }
 
     Attestation attestation(Tenant tenant, List<Claim> claims) {
@@ -82,18 +73,11 @@ final class GroundsGatherer {
     }
 
     private List<Handover> handovers(int generation) {
-        Lineage known = lineage;
-        if (known.generation != generation) {
-            List<Handover> found = Handover.lineage(generation, IntStream.range(0, store.noteCount())
-                    .mapToObj(number -> Optional.ofNullable(store.note(number))).flatMap(Optional::stream)
-                    .map(note -> WireReader.whole(note, in -> Delta.read(directory.cluster(), in))));
-            if (found == null) {
-                throw ProofOperations.refusal(ErrorCode.UNAVAILABLE, "this node's copy of the directory does not show"
-                        + " the handover to generation " + generation + "; ask another node");
-            }
-            known = new Lineage(generation, found);
-            lineage = known;
+        List<Handover> found = directory.handoversTo(generation);
+        if (found == null) {
+            throw ProofOperations.refusal(ErrorCode.UNAVAILABLE, "this node's copy of the directory does not show"
+                    + " the handover to generation " + generation + "; ask another node");
         }
-        return known.handovers;
+        return found;
     }
 }

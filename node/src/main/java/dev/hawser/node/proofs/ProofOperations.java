@@ -55,7 +55,7 @@ public final class ProofOperations {
         this.engine = engine;
         this.directory = engine.directory();
         this.client = client;
-        this.gatherer = new GroundsGatherer(directory, engine.store());
+        this.gatherer = new GroundsGatherer(directory);
     }
 
     /** {@code client} reaches the other nodes, under each caller's own credential. */

@@ -20,7 +20,7 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
 
     /** The root that this seal's path gives for a statement. */
     public Hash root(Hash statement) {
-        return root(statement, (_, left, right) -> branch(left, right));
+        return root(statement, (level, left, right) -> branch(left, right));
     }
 
     /** Gives the parent of two nodes at a level of the tree. */

@@ -37,6 +37,7 @@ public final class SealChecker {
     private final IntFunction<@Nullable VerifyingKey> authorities;
     private final Map<Enrolment, VerifyingKey.Verifier> enrolled = new ConcurrentHashMap<>();
     private final CheckedSeals checked;
+    private final Ed25519Library library;
 
     /** {@code authorities} gives the key of each authority epoch, or null for one that is not known. */
     public SealChecker(Hash cluster, IntFunction<@Nullable VerifyingKey> authorities) {
@@ -44,6 +45,12 @@ public final class SealChecker {
     }
 
     public SealChecker(Hash cluster, IntFunction<@Nullable VerifyingKey> authorities, int rememberedSignatures) {
+        this(cluster, authorities, rememberedSignatures, VerifyingKey::verifier);
+    }
+
+    public SealChecker(Hash cluster, IntFunction<@Nullable VerifyingKey> authorities, int rememberedSignatures,
+            Ed25519Library library) {
+        this.library = library;
         checked = new CheckedSeals(rememberedSignatures);
         this.cluster = cluster;
         this.authorities = authorities;
@@ -81,8 +88,9 @@ public final class SealChecker {
         VerifyingKey.Verifier verifier = enrolled.get(enrolment);
         if (verifier == null) {
             VerifyingKey authority = authorities.apply(KeyRank.authority(enrolment.rank()));
-            if (authority != null && authority.signed(enrolment.digest(cluster), enrolment.signature())) {
-                verifier = enrolment.key().verifier();
+            if (authority != null
+                    && library.verifier(authority).signed(enrolment.digest(cluster), enrolment.signature())) {
+                verifier = library.verifier(enrolment.key());
                 enrolled.put(enrolment, verifier);
             }
         }

@@ -6,7 +6,7 @@ import java.util.List;
 /** A node's key in use, with its enrolment. */
 public record Signer(Hash cluster, Enrolment enrolment, SigningKey key) {
     public Seal seal(Hash statement) {
-        return seal(List.of(statement)).getFirst();
+        return seal(List.of(statement)).get(0);
     }
 
     /** Seals any number of statements with one signature. */

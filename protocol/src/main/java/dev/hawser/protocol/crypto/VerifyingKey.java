@@ -48,7 +48,7 @@ public record VerifyingKey(Hash bits) {
                 }
             };
         } catch (GeneralSecurityException notAPoint) {
-            return (_, _) -> false;
+            return (digest, signature) -> false;
         }
     }
 

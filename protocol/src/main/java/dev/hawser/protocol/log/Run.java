@@ -17,11 +17,11 @@ public record Run(List<Entry> entries, Seal seal) {
     public static final int MAX_WEIGHT = 7 << 19;
 
     public Entry first() {
-        return entries.getFirst();
+        return entries.get(0);
     }
 
     public Entry last() {
-        return entries.getLast();
+        return entries.get(entries.size() - 1);
     }
 
     public int shard() {

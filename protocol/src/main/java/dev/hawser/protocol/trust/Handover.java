@@ -1,24 +1,17 @@
-package dev.hawser.proof;
+package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An earlier generation of the directory's members naming a later one: the roster entry that they committed, the
@@ -26,33 +19,6 @@ import org.jspecify.annotations.Nullable;
  * one is a majority's word.
  */
 public record Handover(Header header, Control control, List<Header> following, Checkpoint checkpoint) {
-    /** The handovers that lead from the genesis to a generation, or null if these deltas do not show them. */
-    public static @Nullable List<Handover> lineage(int generation, Stream<Delta> deltas) {
-        if (generation == 0) {
-            return List.of();
-        }
-        Map<Integer, Handover> first = new HashMap<>();
-        deltas.forEach(delta -> {
-            List<Entry> entries = delta.entries();
-            for (int i = 0; i < entries.size(); i++) {
-                if (entries.get(i).body() instanceof Control control
-                        && control.roster().target() > delta.checkpoint().claim().generation()) {
-                    first.putIfAbsent(control.roster().target(), new Handover(entries.get(i).header(), control,
-                            entries.stream().skip(i + 1L).map(Entry::header).toList(), delta.checkpoint()));
-                }
-            }
-        });
-        List<Handover> chain = new ArrayList<>();
-        for (int next = generation; next > 0; next = chain.getFirst().checkpoint.claim().generation()) {
-            Handover handover = first.get(next);
-            if (handover == null) {
-                return null;
-            }
-            chain.addFirst(handover);
-        }
-        return chain;
-    }
-
     /** Checks that the checkpoint covers the roster; who signed the checkpoint is for the caller to check. */
     void requireChained(Hash cluster) {
         boolean chained = header.shard() == Shards.DIRECTORY && header.bodyDigest().equals(control.digest());
@@ -67,16 +33,16 @@ public record Handover(Header header, Control control, List<Header> following, C
         }
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         WireWriter body = new WireWriter();
         control.write(body);
         checkpoint.write(header.write(out).bytes(body.toBytes()).list(following, Header::write));
     }
 
-    static Handover read(WireReader in) {
+    public static Handover read(WireReader in) {
         Header header = Header.read(in);
         if (WireReader.whole(in.bytes(), Body::read) instanceof Control control) {
-            return new Handover(header, control, in.list(Delta.MAX_ENTRIES, Header::read), Checkpoint.read(in));
+            return new Handover(header, control, in.list(Integer.MAX_VALUE, Header::read), Checkpoint.read(in));
         }
         throw new MalformedException("a handover without a roster");
     }

@@ -1,4 +1,4 @@
-package dev.hawser.proof;
+package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.Shards;
 
@@ -8,13 +8,13 @@ public final class ProofException extends RuntimeException {
         super(message);
     }
 
-    static void require(boolean condition, String problem) {
+    public static void require(boolean condition, String problem) {
         if (!condition) {
             throw new ProofException(problem);
         }
     }
 
-    static ProofException at(int shard, long index, String problem) {
+    public static ProofException at(int shard, long index, String problem) {
         return new ProofException((shard == Shards.DIRECTORY ? "the directory" : "shard " + shard) + ", entry " + index
                 + ": " + problem);
     }

@@ -1,0 +1,70 @@
+package dev.hawser.protocol.trust;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Ed25519Library;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SealChecker;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.Roster;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What follows from a cluster's id: its authorities, each signed by the one before, and the directory's members, each
+ * generation named by a majority of an earlier one. Every method throws {@link ProofException} at the first bad link.
+ */
+public final class TrustChain {
+    /** The members of the directory, as far as the chain has been followed. */
+    public record Generation(int number, List<Integer> voters) {}
+
+    private final Hash cluster;
+    private final List<VerifyingKey> authorities = new ArrayList<>();
+    private final SealChecker checker;
+
+    /** {@code firstAuthority} comes from a genesis that hashes to {@code cluster}. */
+    public TrustChain(Hash cluster, VerifyingKey firstAuthority, List<Enrolment> successions, Ed25519Library library) {
+        this.cluster = cluster;
+        authorities.add(firstAuthority);
+        for (Enrolment next : successions) {
+            int epoch = authorities.size();
+            ProofException.require(next.node() == 0 && next.rank() == KeyRank.of(epoch, 0)
+                    && library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster), next.signature()),
+                    "authority " + epoch + " is not signed by the one before it");
+            authorities.add(next.key());
+        }
+        checker = new SealChecker(cluster, epoch -> epoch < authorities.size() ? authorities.get(epoch) : null,
+                SealChecker.FEW_SIGNATURES, library);
+    }
+
+    /** By epoch. */
+    public List<VerifyingKey> authorities() {
+        return List.copyOf(authorities);
+    }
+
+    /** The generation that a majority of {@code from} handed the directory to. */
+    public Generation follow(Generation from, Handover handover) {
+        handover.requireChained(cluster);
+        Claim claim = handover.checkpoint().claim();
+        Roster roster = handover.control().roster();
+        String what = "the handover to directory generation " + roster.target();
+        ProofException.require(claim.generation() == from.number && roster.target() > from.number,
+                what + " does not follow generation " + from.number);
+        requireMajority(from.voters, handover.checkpoint().seals(), claim.digest(cluster), what);
+        return new Generation(roster.target(), roster.incoming());
+    }
+
+    /** Whether those keys have since been retired is for the caller to judge. */
+    public void requireMajority(List<Integer> voters, List<Seal> seals, Hash statement, String what) {
+        for (Seal seal : seals) {
+            ProofException.require(checker.verifies(seal, statement),
+                    what + " has a bad signature from node " + seal.node());
+        }
+        long signed = seals.stream().map(Seal::node).distinct().filter(voters::contains).count();
+        ProofException.require(signed >= Shards.majority(voters.size()),
+                what + " is signed by only " + signed + " of its members " + voters);
+    }
+}
