@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Pages {
     static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
             "the token does not name a committed entry of this tenant in this cluster, or is in a newer format");
+    static final Reply.Failure OTHER_HISTORY = Reply.Failure.of(ErrorCode.BAD_TOKEN,
+            "the cursor names an entry that this log does not hold, as after the cluster is put back from an older copy;"
+                    + " events that its reader saw may be gone, so resume from an earlier cursor, or from the start");
     /** How many neighbours' entries one page of a feed passes over. */
     private static final int FEED_SCAN_ENTRIES = 50_000;
     private static final int SHORT_PAGE_EVENTS = 16;
@@ -126,21 +130,45 @@ final class Pages {
         return slot.position().equals(token.position()) && slot.owner() == tenant.id().high();
     }
 
+    /** Whether this replica has committed that very entry. */
+    boolean holds(HostedShard shard, Anchor seen) {
+        return seen.index() <= shard.committed() && seen.matches(anchor(shard.id, seen.index()));
+    }
+
+    /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */
+    private Anchor anchor(int shard, long index) {
+        return index == 0 ? Anchor.START : slot(shard, index).position().anchor();
+    }
+
+    private void addAnchor(List<Anchor> anchors, int shard, long index) {
+        if (anchors.isEmpty() || anchors.getLast().index() < index) {
+            anchors.add(anchor(shard, index));
+        }
+    }
+
     /** With a limit of 0 it stops before the first event, and says that there is more. */
     Reply.FeedPage feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after) {
         long committed = shard.committed();
         long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;
+        List<Anchor> anchors = new ArrayList<>();
+        if (after <= committed) {
+            addAnchor(anchors, shard.id, after);
+        }
         long through = after;
         for (; through < end; through++) {
-            long owner = slot(shard.id, through + 1).owner();
+            Store.Slot slot = slot(shard.id, through + 1);
+            long owner = slot.owner();
             if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
                 continue;
             }
             if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
                 break;
             }
+            // A reader can stop after one of its entries, and another page can end just before one.
+            addAnchor(anchors, shard.id, through);
+            anchors.add(slot.position().anchor());
             if (entry(store, shard.id, through + 1).body() instanceof Batch batch) {
                 bytes += batch.weight();
                 if (isPartOf(batch.draft(), feed, tenant)) {
@@ -150,8 +178,10 @@ final class Pages {
                 }
             }
         }
-        loop.counters.add(Counters.Kind.FEED_PAGES, 1);
-        return new Reply.FeedPage(events, through, through < committed);
+        if (through > after) {
+            addAnchor(anchors, shard.id, through);
+        }
+        return new Reply.FeedPage(events, through, through < committed, anchors);
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */

@@ -5,13 +5,15 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.log.Token;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
     private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
+
+    private record FeedRead(HostedShard shard, Pending pending, Request.Feed feed, @Nullable Tenant tenant,
+            long deadline) {}
 
     private final ShardSet set;
     private final Loop loop;
@@ -46,33 +48,42 @@ final class Reads {
 
     /** From any thread. */
     void feed(HostedShard shard, Pending pending, Request.Feed feed, @Nullable Tenant tenant) {
-        if (feed.waitMillis() == 0) {
-            whenFresh(shard, pending, () -> loop.platform.offload(true, () -> Pages.serve(shard, set, pending,
-                    () -> feed.after() > shard.committed()
-                            ? Pages.BAD_TOKEN
-                            : pages.feed(shard, feed, tenant, feed.after()))));
+        long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
+        FeedRead read = new FeedRead(shard, pending, feed, tenant, loop.platform.nanos() + wait);
+        Runnable begin = () -> scan(read, feed.after());
+        Runnable beginFresh = () -> whenFresh(shard, pending, begin);
+        if (wait == 0) {
+            beginFresh.run();
         } else {
-            long deadline = loop.platform.nanos() + Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
-            poll(shard, pending, feed, tenant, feed.after(), deadline);
+            // Only a majority can tell a replica that lags the reader from a log that is shorter than the one it read.
+            whenCommitted(shard, pending, feed.seen().index(), Math.min(wait, loop.settings.failureNanos()), begin,
+                    beginFresh);
         }
     }
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
-    private void poll(HostedShard shard, Pending pending, Request.Feed feed, @Nullable Tenant tenant, long after,
-            long deadline) {
-        Runnable scan = () -> loop.platform.offload(true, () -> Pages.serve(shard, set, pending, () -> {
-            Reply.FeedPage page = pages.feed(shard, feed, tenant, after);
-            if (page.events().isEmpty() && !page.more() && deadline - loop.platform.nanos() > 0) {
-                poll(shard, pending, feed, tenant, page.through(), deadline);
-                return null;
+    private void scan(FeedRead read, long after) {
+        loop.platform.offload(true, () -> Pages.serve(read.shard, set, read.pending, () -> {
+            if (!pages.holds(read.shard, read.feed.seen())) {
+                return Pages.OTHER_HISTORY;
             }
-            return page;
+            Reply.FeedPage page = pages.feed(read.shard, read.feed, read.tenant, after);
+            boolean timeIsUp = read.deadline - loop.platform.nanos() <= 0 && page.through() > after;
+            if (!page.events().isEmpty() || page.more() || read.feed.waitMillis() == 0 || timeIsUp) {
+                loop.counters.add(Counters.Kind.FEED_PAGES, 1);
+                return page;
+            }
+            awaitMore(read, page);
+            return null;
         }));
+    }
+
+    private void awaitMore(FeedRead read, Reply.FeedPage empty) {
+        HostedShard shard = read.shard;
         // A replica that has lost its leader would look like a quiet shard for ever.
-        whenCommitted(shard, pending, after + 1, deadline - loop.platform.nanos(), scan, () -> pending.answer(
-                shard.isAnswering() && shard.replica.isLed()
-                        ? new Reply.FeedPage(List.of(), after, false)
-                        : shard.refusal()));
+        whenCommitted(shard, read.pending, empty.through() + 1, read.deadline - loop.platform.nanos(),
+                () -> scan(read, empty.through()),
+                () -> read.pending.answer(shard.isAnswering() && shard.replica.isLed() ? empty : shard.refusal()));
     }
 
     private void whenFresh(HostedShard shard, Pending pending, Runnable serve) {

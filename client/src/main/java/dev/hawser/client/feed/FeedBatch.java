@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.StoredEvent;
 import java.util.List;
 import java.util.Objects;

@@ -1,5 +1,7 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -62,7 +64,7 @@ public final class Feeds {
             throw new IllegalArgumentException("a page holds 1 to " + Limits.PAGE_EVENTS + " events, not " + limit);
         }
         return shardsOf(scope).thenComposeAsync(
-                shards -> new Pager(shards, Cursor.parse(cursor, cluster, scope, shards.width()), limit, executor)
+                shards -> new Pager(shards, parse(cursor, scope, shards.width()), limit, executor)
                         .fill(),
                 executor);
     }
@@ -74,12 +76,10 @@ public final class Feeds {
 
     public CompletableFuture<Follower> followAsync(FeedScope scope, @Nullable String cursor) {
         return shardsOf(scope).thenComposeAsync(shards -> {
-            Cursor start = Cursor.parse(cursor, cluster, scope, shards.width());
+            Cursor start = parse(cursor, scope, shards.width());
             // One question first, so that a credential that may not read is refused here and not in the first batch.
             return shards.ask(start.place(0), 0, 1).thenApplyAsync(reply -> {
-                if (reply instanceof Reply.Failure failure && !failure.code().isPassing()) {
-                    throw HawserException.of(failure);
-                }
+                requirePassing(reply);
                 return new Follower(shards, start, executor).start();
             }, executor);
         }, executor);
@@ -87,14 +87,24 @@ public final class Feeds {
 
     /** A cursor for the feed of this event's stream, just before the append that wrote it. */
     public String cursorAtAppend(StoredEvent event) {
-        Cursor cursor = Cursor.parse(null, cluster, FeedScope.ofStream(event.tenant(), event.stream()), 1);
-        cursor.moveTo(new Cursor.Place(0, event.index() - 1, 0));
+        Cursor cursor = parse(null, FeedScope.ofStream(event.tenant(), event.stream()), 1);
+        cursor.moveTo(Cursor.Place.after(0, new Anchor(event.index() - 1, Anchor.UNKNOWN)));
         return cursor.text();
     }
 
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
         return new Positions(sender, key, tenant);
+    }
+
+    private Cursor parse(@Nullable String text, FeedScope scope, int width) {
+        Cursor start = Cursor.start(new Cursor.Feed(cluster, scope.tenant(), scope.stream()), width);
+        Cursor cursor = text == null ? start : Cursor.decode(text, start.feed());
+        if (cursor == null || !cursor.isOfSameFeed(start)) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "the cursor is damaged, or comes from"
+                    + " another feed or cluster; pass one that this feed returned, or none to start at the beginning"));
+        }
+        return cursor;
     }
 
     private CompletableFuture<Shards> shardsOf(FeedScope scope) {
@@ -126,6 +136,13 @@ public final class Feeds {
             throw HawserException.of(failure);
         }
         return type.cast(reply);
+    }
+
+    /** Throws a refusal that asking again cannot change. */
+    static void requirePassing(Reply reply) {
+        if (reply instanceof Reply.Failure failure && !failure.code().isPassing()) {
+            throw HawserException.of(failure);
+        }
     }
 
     static <T> T await(CompletableFuture<T> future) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
@@ -77,14 +78,14 @@ final class Pager {
     }
 
     private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Reply>> replies, boolean fetched) {
+        // Also from shards that this page has no room for: a reader should not go on with a cursor that is refused.
+        replies.forEach(reply -> Feeds.requirePassing(reply.join()));
         Reply.Failure trouble = null;
         for (int i = 0; i < replies.size() && !full(); i++) {
             int slot = current.remove();
             Reply reply = replies.get(i).join();
             if (!(reply instanceof Reply.Failure failure)) {
                 take(Slice.of(reached.place(slot), (Reply.FeedPage) reply).first(limit - count));
-            } else if (!failure.code().isPassing()) {
-                throw HawserException.of(failure);
             } else if (fetched) {
                 trouble = failure;
                 waiting.add(slot);

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -36,7 +37,8 @@ public final class ReadAhead {
             int id) implements Source {
         @Override
         public CompletableFuture<Reply> guess(long after, int limit) {
-            return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, Shards.ANY_PREFIX));
+            return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, Shards.ANY_PREFIX,
+                    Anchor.START));
         }
 
         @Override
@@ -62,7 +64,9 @@ public final class ReadAhead {
                 return sender.send(request);
             }
             Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.shard());
+            // No replica has compared a guess with what this reader saw, so the page itself must show it.
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
+                    && feed.seen().matches(held.anchorAt(feed.seen().index()))
                     ? CompletableFuture.completedFuture(held)
                     : sender.send(feed).thenApply(reply -> {
                         if (reply instanceof Reply.FeedPage page) {
@@ -140,7 +144,7 @@ public final class ReadAhead {
             to++;
         }
         return new Reply.FeedPage(events.subList(from, to),
-                to == events.size() ? page.through() : source.position(events.get(to - 1)), true);
+                to == events.size() ? page.through() : source.position(events.get(to - 1)), true, page.anchors());
     }
 
     private void forget(Source source) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.util.List;
@@ -19,6 +20,6 @@ record Shards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> id
     /** With a limit of 0, only asks whether there is something to fetch. */
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
         return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
-                limit, waitMillis));
+                limit, waitMillis, from.seen()));
     }
 }

@@ -1,5 +1,7 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
@@ -26,13 +28,16 @@ record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place e
             if (!seen && !event.stream().startsWith(Limits.RESERVED_PREFIX)) {
                 boolean endsEntry = i + 1 == all.size() || all.get(i + 1).index() != event.index();
                 events.add(event);
+                Anchor entry = page.anchorAt(event.index());
                 places.add(endsEntry
-                        ? new Cursor.Place(from.slot(), event.index(), 0)
-                        : new Cursor.Place(from.slot(), event.index() - 1, rank));
+                        ? Cursor.Place.after(from.slot(), entry)
+                        : Cursor.Place.within(from.slot(), entry, rank));
             }
         }
-        // A replica that is behind the reader has nothing to add, and must not move it back.
-        Cursor.Place end = page.through() > from.after() ? new Cursor.Place(from.slot(), page.through(), 0) : from;
+        // A page that ends before the entry that the reader is inside must not move it back.
+        Cursor.Place end = page.through() >= from.seen().index()
+                ? Cursor.Place.after(from.slot(), page.anchorAt(page.through()))
+                : from;
         return new Slice(events, places, end, page.more());
     }
 

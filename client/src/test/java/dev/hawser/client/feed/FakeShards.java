@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** In-memory shards that answer feed requests as replicas do, including ones that lag or fail. */
 final class FakeShards implements Feeds.Sender {
@@ -48,6 +50,11 @@ final class FakeShards implements Feeds.Sender {
         log.add(entry);
         wake();
         return entry;
+    }
+
+    /** Drops a shard's newest entries, as putting back an older copy does. */
+    synchronized void restore(int shard, int entries) {
+        log(shard).subList(entries, log(shard).size()).clear();
     }
 
     synchronized void wake() {
@@ -86,8 +93,13 @@ final class FakeShards implements Feeds.Sender {
             return;
         }
         List<List<StoredEvent>> log = log(feed.shard());
+        long seen = feed.seen().index();
+        if (seen > log.size() || !feed.seen().matches(anchor(log, seen))) {
+            reply.complete(Reply.Failure.of(ErrorCode.BAD_TOKEN, "another history"));
+            return;
+        }
         boolean lags = feed.waitMillis() > 0 && random.nextDouble() < flakiness;
-        int commit = lags ? random.nextInt(log.size() + 1) : log.size();
+        int commit = lags ? random.nextInt((int) seen, log.size() + 1) : log.size();
         if (!lags && commit <= feed.after() && feed.waitMillis() > 1) {
             parked.add(() -> answer(feed, reply));
             return;
@@ -101,7 +113,13 @@ final class FakeShards implements Feeds.Sender {
                     .forEach(events::add);
         }
         pagesServed.addAndGet(events.isEmpty() ? 0 : 1);
-        reply.complete(new Reply.FeedPage(events, through, through < commit));
+        reply.complete(new Reply.FeedPage(events, through, through < commit, LongStream
+                .rangeClosed(Math.min(feed.after(), through), through).mapToObj(index -> anchor(log, index)).toList()));
+    }
+
+    /** Each entry is another object, so its identity can stand for its hash. */
+    private static Anchor anchor(List<List<StoredEvent>> log, long index) {
+        return index == 0 ? Anchor.START : new Anchor(index, System.identityHashCode(log.get((int) index - 1)) | 1);
     }
 
     private List<List<StoredEvent>> log(int shard) {

@@ -62,8 +62,7 @@ final class FeedLease implements Feeds.Sender {
     private Request affordable(Request.Feed feed) {
         return available.get() > limit / 2 || feed.limit() <= SHORT_PAGE_EVENTS
                 ? feed
-                : new Request.Feed(feed.key(), feed.tenant(), feed.stream(), feed.shard(), feed.after(),
-                        SHORT_PAGE_EVENTS, feed.waitMillis());
+                : feed.withLimit(SHORT_PAGE_EVENTS);
     }
 
     private boolean admit(Reply.FeedPage page) {

@@ -1,5 +1,6 @@
 package dev.hawser.protocol.log;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
@@ -17,6 +18,12 @@ public record Position(long term, long index, Hash hash) {
     /** Raft's order of logs: by last term, then by length. */
     public boolean isAtLeast(Position other) {
         return term != other.term ? term > other.term : index >= other.index;
+    }
+
+    /** The short form that a feed's cursor keeps. */
+    public Anchor anchor() {
+        int fingerprint = (int) (hash.a() >>> Integer.SIZE);
+        return new Anchor(index, fingerprint == Anchor.UNKNOWN ? 1 : fingerprint);
     }
 
     public WireWriter write(WireWriter out) {

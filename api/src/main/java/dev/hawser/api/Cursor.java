@@ -1,0 +1,187 @@
+package dev.hawser.api;
+
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a reader is in each shard of a feed. It names only committed entries, which are the same on every replica, so
+ * it survives failovers and moves. It grants nothing: its checksum is there to catch mistakes. Applications see only its
+ * {@link #text()}.
+ */
+public final class Cursor {
+    /** Has no fingerprints, and keeps the stream's name out of the text. */
+    private static final int FORMAT_1 = 1;
+    private static final int FORMAT = 2;
+    private static final int CHECK_BYTES = 9;
+    private static final int HAS_SKIP = 1;
+    private static final int HAS_FINGERPRINT = 2;
+    private static final int FLAG_BITS = 2;
+
+    /**
+     * One feed of one cluster.
+     *
+     * @param tenant null for every tenant
+     * @param stream null for every stream
+     */
+    public record Feed(String cluster, @Nullable String tenant, @Nullable String stream) {}
+
+    /**
+     * A place in one shard: past every entry up to {@code after}, and past {@code skip} events of the next one.
+     *
+     * @param slot the shard's rank among the feed's shards
+     * @param fingerprint that of {@link #seen()}
+     */
+    public record Place(int slot, long after, int skip, int fingerprint) {
+        /** The place just after an entry. */
+        public static Place after(int slot, Anchor entry) {
+            return new Place(slot, entry.index(), 0, entry.fingerprint());
+        }
+
+        /** The place after the first {@code events} of an entry that has more. */
+        public static Place within(int slot, Anchor entry, int events) {
+            return new Place(slot, entry.index() - 1, events, entry.fingerprint());
+        }
+
+        /** The last entry that the reader has seen, whole or in part. */
+        public Anchor seen() {
+            return new Anchor(skip == 0 ? after : after + 1, fingerprint);
+        }
+
+        boolean isBefore(Place other) {
+            return after != other.after ? after < other.after : skip < other.skip;
+        }
+    }
+
+    private final Feed feed;
+    private final Place[] places;
+    /** The slot that the next page starts with, so that a busy shard cannot starve the others. */
+    private int turn;
+    private int pagesInTurn;
+
+    private Cursor(Feed feed, Place[] places) {
+        this.feed = feed;
+        this.places = places;
+    }
+
+    /** The start of a feed of so many shards. */
+    public static Cursor start(Feed feed, int width) {
+        Place[] places = new Place[width];
+        Arrays.setAll(places, slot -> Place.after(slot, Anchor.START));
+        return new Cursor(feed, places);
+    }
+
+    /**
+     * Returns null unless the text is a cursor of that feed's cluster and tenant. It may be for another stream, as
+     * {@link #feed()} then says.
+     */
+    public static @Nullable Cursor decode(String text, Feed expected) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            WireReader.require(bytes.length > CHECK_BYTES, "too short");
+            byte[] body = Arrays.copyOf(bytes, bytes.length - CHECK_BYTES);
+            Cursor cursor = WireReader.whole(body, in -> read(in, expected));
+            // Comparing the text also refuses other spellings of the same bytes.
+            return cursor.withChecksum(body).equals(text) ? cursor : null;
+        } catch (MalformedException | IllegalArgumentException e) {
+            return null;
+        }
+    }
+
+    private static Cursor read(WireReader in, Feed expected) {
+        int format = in.u8();
+        WireReader.require(format == FORMAT || format == FORMAT_1, "unknown format");
+        String stream = format == FORMAT ? in.optional(WireReader::string) : expected.stream;
+        int turns = in.smallNumber();
+        int flagBits = format == FORMAT ? FLAG_BITS : 1;
+        List<Place> places = new ArrayList<>();
+        do {
+            long packed = in.number();
+            long flags = packed & ((1 << flagBits) - 1);
+            WireReader.require(packed >> flagBits < WireReader.MAX_NUMBER >> FLAG_BITS, "index out of range");
+            places.add(new Place(places.size(), packed >> flagBits, (flags & HAS_SKIP) == 0 ? 0 : in.smallNumber(),
+                    (flags & HAS_FINGERPRINT) == 0 ? Anchor.UNKNOWN : ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt()));
+        } while (in.hasMore());
+        Cursor cursor = new Cursor(new Feed(expected.cluster, expected.tenant, stream), places.toArray(Place[]::new));
+        cursor.turnTo(turns % places.size(), turns / places.size());
+        return cursor;
+    }
+
+    public Feed feed() {
+        return feed;
+    }
+
+    public boolean isOfSameFeed(Cursor other) {
+        return feed.equals(other.feed) && places.length == other.places.length;
+    }
+
+    /** Whether a reader would get again, from this cursor, some of what another of the same feed has passed. */
+    public boolean isBehind(Cursor other) {
+        return Arrays.stream(places).anyMatch(place -> place.isBefore(other.places[place.slot]));
+    }
+
+    public Place place(int slot) {
+        return places[slot];
+    }
+
+    public void moveTo(Place place) {
+        places[place.slot] = place;
+    }
+
+    public int turn() {
+        return turn;
+    }
+
+    public int pagesInTurn() {
+        return pagesInTurn;
+    }
+
+    public void turnTo(int slot, int pages) {
+        turn = slot;
+        pagesInTurn = pages;
+    }
+
+    public Cursor copy() {
+        Cursor copy = new Cursor(feed, places.clone());
+        copy.turnTo(turn, pagesInTurn);
+        return copy;
+    }
+
+    public String text() {
+        WireWriter out = new WireWriter().u8(FORMAT).optional(feed.stream, (name, to) -> to.string(name))
+                .number(turn + (long) pagesInTurn * places.length);
+        for (Place place : places) {
+            boolean known = place.fingerprint != Anchor.UNKNOWN;
+            out.number(place.after << FLAG_BITS | (place.skip > 0 ? HAS_SKIP : 0) | (known ? HAS_FINGERPRINT : 0));
+            if (place.skip > 0) {
+                out.number(place.skip);
+            }
+            if (known) {
+                out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(place.fingerprint).array());
+            }
+        }
+        return withChecksum(out.toBytes());
+    }
+
+    /** The cluster and the tenant go into the checksum, not into the text. */
+    private String withChecksum(byte[] body) {
+        byte[] checked = new WireWriter().string("hawser feed cursor").string(feed.cluster)
+                .optional(feed.tenant, (name, out) -> out.string(name))
+                .optional(feed.stream, (name, out) -> out.string(name)).raw(body).toBytes();
+        try {
+            byte[] checksum = MessageDigest.getInstance("SHA-256").digest(checked);
+            return Base64.getUrlEncoder().withoutPadding()
+                    .encodeToString(new WireWriter().raw(body).raw(checksum, 0, CHECK_BYTES).toBytes());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
