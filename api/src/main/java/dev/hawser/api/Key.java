@@ -10,19 +10,17 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A credential's key, as its holder has it. A <i>signing</i> key is a secret and the Ed25519 public key that it gives, and
- * can make {@link Pass}es. A <i>plain</i> key, from an older cluster, is a secret alone.
+ * A credential's key, as its holder has it: a secret and the Ed25519 public key that it gives. It signs {@link Pass}es.
  *
  * <p>The text also carries the directory version that issued the key, so a node that is behind can say so instead of
  * calling a new key invalid.
  */
 public final class Key {
-    public static final int PLAIN_BYTES = 24;
-    /** With it, the bytes of either kind are a multiple of three, so that Base64 has one spelling for them. */
+    /** With it, a key's bytes are a multiple of three, so that Base64 has one spelling for them. */
     public static final int SECRET_BYTES = 25;
     public static final int PUBLIC_BYTES = 32;
     static final int TAG_BYTES = 16;
-    private static final int SIGNING_BYTES = SECRET_BYTES + PUBLIC_BYTES;
+    private static final int BODY_BYTES = SECRET_BYTES + PUBLIC_BYTES;
     private static final int TRAILER_BYTES = Long.BYTES + Integer.BYTES;
     private static final String PREFIX = "hw_";
 
@@ -34,26 +32,16 @@ public final class Key {
         this.notBefore = notBefore;
     }
 
-    public static Key plain(byte[] secret) {
-        return new Key(Arrays.copyOf(secret, PLAIN_BYTES), 0);
-    }
-
     /** {@code publicKey} is that of the secret's {@link #seed(byte[])}. */
     public static Key signing(byte[] secret, byte[] publicKey) {
-        return new Key(ByteBuffer.allocate(SIGNING_BYTES).put(secret).put(publicKey).array(), 0);
-    }
-
-    /** Whether the text has a signing key's length. It is far cheaper than {@link #parse}. */
-    public static boolean maySign(String text) {
-        return text.length() == chars(SIGNING_BYTES);
+        return new Key(ByteBuffer.allocate(BODY_BYTES).put(secret).put(publicKey).array(), 0);
     }
 
     /** Returns null unless the text is a well-formed key. */
     public static @Nullable Key parse(String text) {
-        int bodyBytes = maySign(text) ? SIGNING_BYTES : PLAIN_BYTES;
-        byte[] bytes = text.startsWith(PREFIX) ? decode(text, PREFIX.length(), bodyBytes + TRAILER_BYTES) : null;
-        return bytes != null && ByteBuffer.wrap(bytes).getInt(bodyBytes + Long.BYTES) == checksum(bytes)
-                ? new Key(Arrays.copyOf(bytes, bodyBytes), ByteBuffer.wrap(bytes).getLong(bodyBytes))
+        byte[] bytes = text.startsWith(PREFIX) ? decode(text, PREFIX.length(), BODY_BYTES + TRAILER_BYTES) : null;
+        return bytes != null && ByteBuffer.wrap(bytes).getInt(BODY_BYTES + Long.BYTES) == checksum(bytes)
+                ? new Key(Arrays.copyOf(bytes, BODY_BYTES), ByteBuffer.wrap(bytes).getLong(BODY_BYTES))
                 : null;
     }
 
@@ -81,22 +69,16 @@ public final class Key {
         return notBefore;
     }
 
-    public boolean signs() {
-        return body.length == SIGNING_BYTES;
-    }
-
     /**
-     * What the directory stores a hash of. For a plain key it is the secret. For a signing key it is a hash of the secret
-     * and then the public key, so that both the key and a pass can be checked against it, and a pass gives no key.
+     * What the directory stores a hash of: a hash of the secret and then the public key, so that both the key and a pass
+     * can be checked against it, and a pass gives no key.
      */
     public byte[] name() {
-        return signs()
-                ? ByteBuffer.allocate(TAG_BYTES + PUBLIC_BYTES).put(derive("hw1.key-tag", body), 0, TAG_BYTES)
-                        .put(body, SECRET_BYTES, PUBLIC_BYTES).array()
-                : body.clone();
+        return ByteBuffer.allocate(TAG_BYTES + PUBLIC_BYTES).put(derive("hw1.key-tag", body), 0, TAG_BYTES)
+                .put(body, SECRET_BYTES, PUBLIC_BYTES).array();
     }
 
-    /** A signing key's Ed25519 private key. */
+    /** The Ed25519 private key. */
     public byte[] seed() {
         return seed(body);
     }
@@ -115,10 +97,6 @@ public final class Key {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    private static int chars(int bodyBytes) {
-        return PREFIX.length() + (bodyBytes + TRAILER_BYTES) / 3 * 4;
     }
 
     private static int checksum(byte[] bytes) {

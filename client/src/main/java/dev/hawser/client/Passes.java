@@ -8,7 +8,7 @@ import java.security.SecureRandom;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /**
- * Makes signing keys, and a {@link Pass} once for each key and node. Thread-safe. The JDK's Ed25519 takes twenty times as
+ * Makes keys, and a {@link Pass} once for each key and node. Thread-safe. The JDK's Ed25519 takes twenty times as
  * long, which a service with thousands of keys would feel.
  */
 public final class Passes {
@@ -24,9 +24,9 @@ public final class Passes {
         return Key.signing(secret, publicKey);
     }
 
-    /** What to show a node of this client's cluster in place of the key: a pass or, if it cannot sign, the key itself. */
+    /** What to show a node in place of the key, which is never sent. A pass, and the lack of a key, are shown as they are. */
     public String toShow(String key, Identity node) {
-        if (!Key.maySign(key)) {
+        if (key.isEmpty() || Pass.isOne(key)) {
             return key;
         }
         Wanted wanted = new Wanted(key, node.node(), node.rank());
@@ -34,7 +34,7 @@ public final class Passes {
         if (pass == null) {
             Key parsed = Key.parse(key);
             if (parsed == null) {
-                // With one letter mistyped it is still a secret, and no node would take it.
+                // With one letter mistyped or missing it is still a secret, and no node would take it.
                 return "damaged";
             }
             pass = sign(parsed, node).text();

@@ -2,6 +2,8 @@ package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Key;
+import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
@@ -14,10 +16,13 @@ import dev.hawser.transport.Trust;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,7 +33,7 @@ import java.util.stream.Stream;
 
 /** Nodes with real client ports, in front of one shard that is a map. A test decides who leads and what goes wrong. */
 final class MockCluster implements AutoCloseable {
-    static final String KEY = "good-key";
+    static final String KEY = Passes.newKey(new SecureRandom()).text(0);
     /** Returned by a script to leave a request unanswered. */
     static final Reply SILENCE = new Reply.Result(new byte[]{0});
 
@@ -134,7 +139,7 @@ final class MockCluster implements AutoCloseable {
     }
 
     List<Integer> shownTheKey() {
-        return seen.stream().filter(each -> each.request().key().equals(KEY)).map(Seen::node).toList();
+        return seen.stream().filter(each -> provesTheKey(each.request())).map(Seen::node).toList();
     }
 
     synchronized List<Event> events(String stream) {
@@ -144,7 +149,7 @@ final class MockCluster implements AutoCloseable {
     /** What a healthy node does. */
     synchronized Reply answer(int node, Request request) {
         Reply misrouted = new Reply.Failure(ErrorCode.MISROUTED, "not here", leader, routesVersion);
-        if (!request.key().equals(KEY) && !request.equals(Request.Routes.KEYLESS)) {
+        if (!provesTheKey(request) && !request.equals(Request.Routes.KEYLESS)) {
             return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
         } else if (request instanceof Request.Routes) {
             return routes();
@@ -191,5 +196,10 @@ final class MockCluster implements AutoCloseable {
             node.kill();
             node.loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
+    }
+
+    private static boolean provesTheKey(Request request) {
+        Pass pass = Pass.parse(request.key());
+        return pass != null && Arrays.equals(pass.name(), Objects.requireNonNull(Key.parse(KEY)).name());
     }
 }

@@ -59,7 +59,8 @@ class OutcomeTest extends ClientFixture {
         hurried();
         Request.Append late = new Request.Append(MockCluster.KEY, "t", "s", Request.Append.ANY_VERSION, event("late"));
         Request.Read read = new Request.Read(MockCluster.KEY, "t", "s", 0, 1, false, null);
-        cluster.script = (node, request) -> node == 1 && (request.equals(late) || request.equals(read))
+        cluster.script = (node, request) -> node == 1 && (request instanceof Request.Read
+                || (request instanceof Request.Append append && append.events().equals(late.events())))
                 ? MockCluster.SILENCE
                 : request instanceof Request.Append ? refusal(ErrorCode.UNAVAILABLE) : null;
 

@@ -21,7 +21,7 @@ class OrderTest {
     private final Directory directory = cluster.directory;
 
     private String issue(Access access, String... tenants) {
-        BearerKey key = BearerKey.plain(cluster.random);
+        BearerKey key = cluster.newKey();
         assertNull(cluster.run(new Change.IssueCredential(Credential.of(key.hash(), access, List.of(tenants), ""))));
         return key.text(directory.version());
     }

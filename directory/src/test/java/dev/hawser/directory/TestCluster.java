@@ -1,6 +1,7 @@
 package dev.hawser.directory;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Key;
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.Shards;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
     final SplittableRandom random = new SplittableRandom(1);
     final List<SigningKey> authorities = new ArrayList<>(List.of(SigningKey.generate(random)));
-    final BearerKey adminKey = BearerKey.plain(random);
+    final BearerKey adminKey = newKey();
     final Genesis genesis;
     final Directory directory;
     final List<Delta> log = new ArrayList<>();
@@ -41,6 +42,13 @@ final class TestCluster {
         genesis = Genesis.create(nodes, shards, 5, setsPerNode,
                 AuthorityKey.first(authorities.getFirst().publicKey(), new byte[]{1}), adminKey.hash());
         directory = new Directory(genesis);
+    }
+
+    /** It cannot make passes. */
+    BearerKey newKey() {
+        byte[] secret = new byte[Key.SECRET_BYTES];
+        random.nextBytes(secret);
+        return new BearerKey(Key.signing(secret, new byte[Key.PUBLIC_BYTES]));
     }
 
     static List<NodeSpec> specs(int nodes, int zones) {

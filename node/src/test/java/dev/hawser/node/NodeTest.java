@@ -13,6 +13,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Passes;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.AuthorityKey;
@@ -135,7 +136,7 @@ class NodeTest {
 
     @Test
     void keyOperationsAreForAdminsAndCheckTheirInput() {
-        BearerKey key = BearerKey.plain(new SecureRandom());
+        BearerKey key = new BearerKey(Passes.newKey(new SecureRandom()));
         long issuedAt = cluster.order(
                 new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(), "service"))).index();
         assertEquals(ErrorCode.FORBIDDEN, refusal(client.withKey(key.text(issuedAt)), "next-keys", new byte[0]));

@@ -88,7 +88,6 @@ class PassTest implements NodeConnection.Listener {
                 new Identity("0".repeat(64), Identity.Role.NODE, 1, pass.rank()));
         for (String shown : List.of(new Pass(1, pass.rank(), pass.name(), 0, pass.signature()).text(),
                 new Pass(1, pass.rank(), pass.name(), 0, selfMade.signature()).text(), selfMade.text(), foreign,
-                Key.plain(pass.name()).text(0),
                 Key.signing(Arrays.copyOf(pass.name(), Key.SECRET_BYTES), pass.publicKey()).text(0),
                 Pass.addressee(1, pass.rank()), Pass.addressee(1, pass.rank()) + seen)) {
             assertRefused(ask(other, read(shown)));
@@ -135,7 +134,9 @@ class PassTest implements NodeConnection.Listener {
         String key = cluster.admin().key();
         String mistyped = key.substring(0, key.length() - 1) + (key.endsWith("A") ? "B" : "A");
         assertNull(Key.parse(mistyped));
-        assertFalse(new Passes().toShow(mistyped, open(1).node()).contains(key.substring(3, 20)));
+        for (String damaged : List.of(mistyped, key.substring(0, key.length() - 1), key.substring(0, 51))) {
+            assertFalse(new Passes().toShow(damaged, open(1).node()).contains(key.substring(3, 20)));
+        }
     }
 
     private static Request read(String shown) {

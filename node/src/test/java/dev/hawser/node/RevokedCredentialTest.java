@@ -7,6 +7,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.Passes;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.BearerKey;
@@ -48,7 +49,7 @@ class RevokedCredentialTest {
     void aNodeThatSleptThroughARevocationGivesTheKeyNoEventsOrNames() throws IOException {
         try (TestCluster cluster = TestCluster.start(folder, 3, 1)) {
             cluster.createTenant("acme", 1);
-            BearerKey bearer = BearerKey.plain(new SecureRandom());
+            BearerKey bearer = new BearerKey(Passes.newKey(new SecureRandom()));
             String key = issue(cluster, bearer, Access.ADMIN);
             cluster.admin().append("acme", "account", List.of(Event.json("secret", "", "1")));
             cluster.admin().atNode(3).read("acme", "account", ReadOptions.forward());
@@ -72,7 +73,7 @@ class RevokedCredentialTest {
     @Test
     void aTenantThatFillsTheNodeWithCallsCannotHoldOffItsOwnRevocation() throws IOException {
         try (TestCluster cluster = TestCluster.start(folder, 1, 1)) {
-            String key = issue(cluster, BearerKey.plain(new SecureRandom()), Access.READ);
+            String key = issue(cluster, new BearerKey(Passes.newKey(new SecureRandom())), Access.READ);
             Node node = cluster.node(1);
             CompletableFuture<Reply> slow = new CompletableFuture<>();
             node.operations().register("slow", (_, _) -> slow);

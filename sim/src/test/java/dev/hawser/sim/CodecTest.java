@@ -26,6 +26,7 @@ import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.sim.hostile.Lies;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Keys;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -129,7 +130,7 @@ class CodecTest {
     @Test
     void aBearerKeyHasOneSpelling() {
         for (int round = 0; round < ROUNDS; round++) {
-            BearerKey key = BearerKey.plain(dice);
+            BearerKey key = Keys.credential(dice);
             String text = key.text(round);
             assertEquals(key.hash(), BearerKey.parse(text).hash());
             assertEquals(round, BearerKey.parse(text).notBefore());

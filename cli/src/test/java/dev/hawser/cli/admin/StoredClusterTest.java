@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What release 0.1.0 stored must open whole, and anything in a newer format must be refused. See compat/README.md. */
 class StoredClusterTest {
     private static final Path STORED = Path.of("../compat/format-1");
+    private static final List<String> STAGES = List.of("founded", "rotated", "moved", "removed");
     private static final int[] NODES = {2, 3, 4};
     /** The nodes' ports are fixed by the genesis. Whoever holds this one may use them, so two builds take turns. */
     private static final int TURN_PORT = 30950;
@@ -71,14 +72,13 @@ class StoredClusterTest {
     @Test
     void itsFoldersAndProofsVerify() throws IOException {
         for (int node : NODES) {
-            assertEquals(2109, verify("--data " + data(node)).path("events").asInt());
+            assertEquals(2111, verify("--data " + data(node)).path("events").asInt());
         }
-        List<String> ids = List.of("founded", "rotated", "moved", "removed");
-        for (String id : ids) {
-            assertEquals(ids.indexOf(id) + 1,
+        for (String id : STAGES) {
+            assertEquals(STAGES.indexOf(id) + 1,
                     verify(STORED.resolve(id + ".receipt").toString()).path("version").asInt());
         }
-        assertEquals(4, verify(STORED.resolve("globex.export").toString()).path("events").asInt());
+        assertEquals(6, verify(STORED.resolve("globex.export").toString()).path("events").asInt());
     }
 
     @Test
@@ -98,7 +98,12 @@ class StoredClusterTest {
             assertEquals(stored.token, repeat.path("token").asText());
         }
         assertAllNumbersAt(NODES);
+        assertCursorsResume();
         assertEquals(3, cluster.ok("read acme --position reader").out().lines().count());
+        assertEquals(3, cluster.ok("read globex --position reader").out().lines().count());
+        assertEquals(2106, cluster.ok("read --all-tenants globex --position archiver").out().lines().count());
+        assertEquals(4, cluster.run(cluster.dir.resolve("globex-reader.profile"), new byte[0], "read globex").out()
+                .lines().count());
         assertEquals(1, append(cluster.dir.resolve("revoked.profile"), "{}", "acme account-7").exit());
         assertEquals(5, append(cluster.dir.resolve("acme.profile"), "{}", "acme account-7 --expect 4").json()
                 .path("version").asInt());
@@ -166,6 +171,19 @@ class StoredClusterTest {
         export["hawser-export-".length()] = '2';
         Files.write(newer, export);
         cluster.refused("verify " + newer, "the export " + NEWER);
+    }
+
+    /** Each cursor gives the appends of its feed that came after it, and no others. */
+    private void assertCursorsResume() throws IOException {
+        for (String line : Files.readAllLines(STORED.resolve("cursors.tsv"))) {
+            String[] row = line.split("\t");
+            String events = cluster.ok("read " + row[1] + " --raw --cursor " + row[2]).out();
+            for (Append stored : appends()) {
+                boolean inFeed = row[1].startsWith(stored.tenant) || row[1].equals("--all-tenants");
+                assertEquals(inFeed && STAGES.indexOf(stored.id) > STAGES.indexOf(row[0]),
+                        events.contains(stored.data), line + ", " + stored);
+            }
+        }
     }
 
     private Path data(int node) {

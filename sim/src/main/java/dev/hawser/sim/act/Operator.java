@@ -84,7 +84,7 @@ public final class Operator {
 
     /** Gives a credential's key to {@code then} once it is in force. */
     public void issueCredential(List<? extends Change> first, String tenant, Consumer<String> then) {
-        BearerKey key = BearerKey.plain(dice);
+        BearerKey key = Keys.credential(dice);
         Change issue = new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(tenant), ""));
         order(Stream.concat(first.stream(), Stream.of(issue)).toList(),
                 outcome -> then.accept(key.text(outcome.index())));

@@ -1,5 +1,6 @@
 package dev.hawser.sim.world;
 
+import dev.hawser.api.Key;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.BearerKey;
@@ -9,6 +10,7 @@ import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.gate.Peer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,12 +33,19 @@ public final class Keys {
     private int used;
 
     Keys(Shape shape, Dice dice) {
-        BearerKey admin = BearerKey.plain(dice);
+        BearerKey admin = credential(dice);
         authorities.add(fresh());
         adminKey = admin.text(0);
         genesis = Genesis.create(IntStream.rangeClosed(1, shape.nodes()).mapToObj(Keys::spec).toList(), shape.shards(),
                 shape.replicas(), SETS_PER_NODE,
                 AuthorityKey.first(authorities.getFirst().publicKey(), new byte[0]), admin.hash());
+    }
+
+    /** Simulated clients show the key itself, as HTTPS callers do, so its public half is never used. */
+    public static BearerKey credential(Dice dice) {
+        byte[] secret = ByteBuffer.allocate(Key.SECRET_BYTES).putLong(dice.nextLong()).putLong(dice.nextLong())
+                .putLong(dice.nextLong()).array();
+        return new BearerKey(Key.signing(secret, new byte[Key.PUBLIC_BYTES]));
     }
 
     public static NodeSpec spec(int node) {
