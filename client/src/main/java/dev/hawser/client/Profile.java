@@ -1,7 +1,9 @@
 package dev.hawser.client;
 
+import dev.hawser.api.Retirements;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
+import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.TlsKey;
@@ -13,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * All that a client needs to reach one cluster.
@@ -23,23 +26,31 @@ import java.util.Set;
  * @param certificate opens the client port, and grants nothing
  * @param key the credential that authorises requests
  * @param authorities the cluster's root secrets, oldest first; only an admin profile has any
+ * @param retirements the keys that were retired when the profile was last written
  */
 public record Profile(String cluster, List<String> seeds, List<X509Certificate> roots, TlsKey certificate, String key,
-        List<AuthoritySecret> authorities) {
-    private static final List<String> NAMES = List.of("cluster", "seeds", "key", "trust", "certificate",
-            "certificate-key", "authority");
+        List<AuthoritySecret> authorities, Retirements retirements) {
+    private static final List<String> NAMES = Stream.concat(TrustRootFile.SETTINGS.stream(),
+            Stream.of("seeds", "key", "trust", "certificate", "certificate-key", "authority")).toList();
+
+    /** A profile that knows of no retirement. */
+    public Profile(String cluster, List<String> seeds, List<X509Certificate> roots, TlsKey certificate, String key,
+            List<AuthoritySecret> authorities) {
+        this(cluster, seeds, roots, certificate, key, authorities, Retirements.NONE);
+    }
 
     /** One authority epoch's secrets, in an encoding that only admin commands read. */
     public record AuthoritySecret(byte[] bytes) {}
 
     public static Profile load(Path path) throws IOException {
         SettingsFile file = new SettingsFile(path, "profile", NAMES);
-        return new Profile(file.required("cluster", Profile::clusterId), file.required("seeds", Profile::seeds),
+        TrustRootFile root = TrustRootFile.read(file);
+        return new Profile(root.cluster(), file.required("seeds", Profile::seeds),
                 file.atLeastOne("trust", SettingsFile::certificate),
                 new TlsKey(file.required("certificate-key", value -> Der.privateKey(SettingsFile.decode(value))),
                         file.atLeastOne("certificate", SettingsFile::certificate)),
                 file.required("key", value -> value),
-                file.all("authority", value -> new AuthoritySecret(SettingsFile.decode(value))));
+                file.all("authority", value -> new AuthoritySecret(SettingsFile.decode(value))), root.retirements());
     }
 
     /** Replaces the file in one step, readable only by its owner. */
@@ -55,16 +66,24 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
         certificate.chain().forEach(link -> lines.add("certificate = " + SettingsFile.encode(link)));
         lines.add("certificate-key = " + SettingsFile.encode(certificate.key().getEncoded()));
         authorities.forEach(secret -> lines.add("authority = " + SettingsFile.encode(secret.bytes())));
+        lines.addAll(TrustRootFile.lines(retirements));
         return String.join("\n", lines) + "\n";
     }
 
     /** A profile to hand out: the same cluster under another credential, without the authority's secrets. */
     public Profile withKey(String credential) {
-        return new Profile(cluster, seeds, roots, certificate, credential, List.of());
+        return new Profile(cluster, seeds, roots, certificate, credential, List.of(), retirements);
     }
 
     public Profile withSeeds(List<String> addresses) {
-        return new Profile(cluster, List.copyOf(addresses), roots, certificate, key, authorities);
+        return new Profile(cluster, List.copyOf(addresses), roots, certificate, key, authorities, retirements);
+    }
+
+    /** Takes the retirements, unless the profile has those of a later directory. */
+    public Profile withRetirements(Retirements seen) {
+        return seen.version() < retirements.version()
+                ? this
+                : new Profile(cluster, seeds, roots, certificate, key, authorities, seen);
     }
 
     /** A new context for {@link NodeConnection#open}. It is slow to make, so keep it. */
@@ -75,13 +94,6 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
     @Override
     public String toString() {
         return "Profile[cluster " + cluster + ", seeds " + seeds + "]";
-    }
-
-    private static String clusterId(String value) {
-        if (!value.matches("[0-9a-f]{64}")) {
-            throw new IllegalArgumentException("a cluster id is 64 lower-case hex digits");
-        }
-        return value;
     }
 
     private static List<String> seeds(String value) {

@@ -2,6 +2,7 @@ package dev.hawser.directory;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -101,6 +102,18 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
                 .toList();
         return new Reply.Routes(version, nodes.stream()
                 .map(node -> new Reply.NodeRoute(node.id(), node.spec().client(), node.keyFloor())).toList(), members);
+    }
+
+    /** What a trust root or a profile keeps of the directory at this version. */
+    public Retirements retirements(long version) {
+        List<Placement.Generation> generations = placement(Shards.DIRECTORY).generations();
+        return new Retirements(version, authorityFloor,
+                nodes.stream().filter(node -> node.keyFloor() > KeyRank.of(authorityFloor, 1))
+                        .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)),
+                authorities.stream().skip(authorityFloor)
+                        .collect(Collectors.toMap(AuthorityKey::epoch, each -> each.key().bits().toString())),
+                IntStream.range(0, generations.size()).boxed()
+                        .collect(Collectors.toMap(at -> at, at -> generations.get(at).voters())));
     }
 
     public void write(WireWriter out) {

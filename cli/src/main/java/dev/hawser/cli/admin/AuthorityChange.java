@@ -48,7 +48,8 @@ final class AuthorityChange {
         return held(ProfileFile.update(file, profile -> held(profile).anyMatch(follows)
                 ? profile
                 : new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
-                        Stream.concat(profile.authorities().stream(), Stream.of(current.next().secret())).toList())))
+                        Stream.concat(profile.authorities().stream(), Stream.of(current.next().secret())).toList(),
+                        profile.retirements())))
                 .filter(follows).findFirst().orElseThrow();
     }
 
@@ -59,7 +60,8 @@ final class AuthorityChange {
         if (topology.authorityFloor() == authority.epoch()) {
             ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
                     authority.issueClient(admin.cluster()), profile.key(),
-                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList()));
+                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList(),
+                    profile.retirements()));
         }
     }
 

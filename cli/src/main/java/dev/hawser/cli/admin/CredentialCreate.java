@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.api.Limits;
+import dev.hawser.client.Profile;
 import dev.hawser.directory.Access;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,9 +64,10 @@ public final class CredentialCreate extends AdminCommand {
     @Override
     protected void run(Admin admin) throws IOException, InterruptedException {
         Access access = operator ? Access.ADMIN : read == write ? Access.READ_WRITE : read ? Access.READ : Access.WRITE;
+        Profile current = admin.profile().withRetirements(ProfileFile.currentRetirements(admin));
         Admin.NewCredential created = admin.createCredential(access, tenants(), label);
         if (out != null) {
-            admin.profile().withKey(created.key()).save(out);
+            current.withKey(created.key()).save(out);
         }
         printRow(new Created(created.id(), created.key(), CredentialList.name(access), tenants()),
                 "Created credential " + created.id() + (out == null ? ". Its key: " + created.key() : " in " + out));

@@ -60,6 +60,7 @@ public final class KeysRevoke extends AdminCommand {
         }
         Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)), cutOff);
         ProfileFile.refreshSeeds(profilePath(), status.topology(), cutOff, terminal());
+        ProfileFile.refreshRetirements(profilePath(), admin, terminal());
         if (authority) {
             AuthorityChange.finish(admin, profilePath());
         }

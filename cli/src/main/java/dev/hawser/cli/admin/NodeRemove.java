@@ -42,6 +42,7 @@ public final class NodeRemove extends AdminCommand {
             admin.awaitSpread(index);
         }
         ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());
+        ProfileFile.refreshRetirements(adminProfile(), admin, terminal());
         List<Integer> held = status.topology().hostedShards(node);
         waiting.forMoves(admin, index, held, terminal());
         print(new Removed(node, held.size(), !waiting.noWait), "Removed node " + node + ". "

@@ -1,9 +1,11 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.api.Retirements;
 import dev.hawser.cli.Terminal;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.DirectoryView;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -28,6 +30,22 @@ final class ProfileFile {
             Profile edited = edit.apply(Profile.load(file));
             edited.save(file);
             return edited;
+        }
+    }
+
+    /** The retirements of the latest confirmed directory, which has every order of this session. */
+    static Retirements currentRetirements(Admin admin) {
+        DirectoryView view = admin.directory();
+        return view.topology().retirements(view.version());
+    }
+
+    /** Records the current retirements, so that neither a client nor {@code verify} believes those keys. */
+    static void refreshRetirements(Path file, Admin admin, Terminal terminal) {
+        Retirements current = currentRetirements(admin);
+        try {
+            update(file, profile -> profile.withRetirements(current));
+        } catch (IOException e) {
+            terminal.note("hawser: the change is made, but " + file + " could not be told of it: " + e);
         }
     }
 
