@@ -78,7 +78,7 @@ final class Background {
     void onIndexDamaged(IndexDamagedException cause) {
         if (!state.hasFailed()) {
             snapshotMustGo.set(true);
-            state.fail(cause.getMessage() + " in " + disk + "; restart the node, which rebuilds it from the log");
+            state.failUntilReopened(cause.getMessage() + " in " + disk + ", so the index must be rebuilt from the log");
             task.wake();
         }
     }
@@ -104,6 +104,9 @@ final class Background {
                 waitingForSpace.set(job);
             } catch (IndexDamagedException e) {
                 onIndexDamaged(e);
+                return true;
+            } catch (InternalError e) {
+                onIndexDamaged(new IndexDamagedException(e));
                 return true;
             }
         }

@@ -150,6 +150,16 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public boolean needsReopening() {
+        return state.needsReopening();
+    }
+
+    @Override
+    public long spareBytes() {
+        return state.spareBytes() - backlogBytes();
+    }
+
+    @Override
     public String trouble() {
         return state.trouble();
     }

@@ -36,9 +36,15 @@ final class Lookups {
         try {
             return replica == null ? absent : question.apply(replica);
         } catch (IndexDamagedException e) {
-            onIndexDamaged.accept(e);
-            throw new DamagedException(shard, 0);
+            throw damaged(shard, e);
+        } catch (InternalError e) {
+            throw damaged(shard, new IndexDamagedException(e));
         }
+    }
+
+    private DamagedException damaged(int shard, IndexDamagedException cause) {
+        onIndexDamaged.accept(cause);
+        return new DamagedException(shard, 0);
     }
 
     @Nullable

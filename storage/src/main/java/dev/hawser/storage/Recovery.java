@@ -39,7 +39,7 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
                 return new Attempt(disk, files, settings, indexer, snapshot).run(knownDurable);
-            } catch (IndexDamagedException | DamagedException e) {
+            } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
         }
@@ -48,7 +48,7 @@ record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Int
         try {
             return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing)
                     .run(knownDurable);
-        } catch (IndexDamagedException | DamagedException e) {
+        } catch (IndexDamagedException | DamagedException | InternalError e) {
             throw new IOException("the disk that holds " + disk + " changes what is read from it (" + e.getMessage()
                     + "); replace it", e);
         }

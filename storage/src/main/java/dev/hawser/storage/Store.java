@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * <p>The event loop is the only writer, and a write only joins a queue. Writes become durable in order: after a
  * crash the store holds some prefix of them, which includes all that {@link #synced()} covered. Lookups and reads are
  * safe from any thread, see writes at once, and never return bytes that fail their check. A lookup that
- * meets index damage that cannot be mended throws {@link DamagedException} with index 0 and the store fails; a restart rebuilds the index.
+ * meets index damage that cannot be mended throws {@link DamagedException} with index 0 and the store fails; opening it again rebuilds the index.
  */
 public interface Store extends AutoCloseable {
     /** Whether writes can be made durable. */
     enum Health {
         OK,
-        /** Space is short. The caller must append no entries; small records still fit. Clears when space returns. */
+        /** Space is short: small records still fit, and see {@link #spareBytes()}. Clears when space returns. */
         FULL,
-        /** A write or sync failed, or an index is damaged. Nothing more becomes durable until a restart. */
+        /** A write or sync failed, or an index is damaged. Nothing more becomes durable until it is reopened. */
         FAILED
     }
 
@@ -76,6 +76,12 @@ public interface Store extends AutoCloseable {
     long backlogBytes();
 
     Health health();
+
+    /** Whether the store has failed in a way that closing and opening it mends. A failed write or sync is not one. */
+    boolean needsReopening();
+
+    /** About how much more a full store can take, and still have room for small records. It may be negative. */
+    long spareBytes();
 
     /** What is wrong, for an operator; empty when the health is OK. */
     String trouble();

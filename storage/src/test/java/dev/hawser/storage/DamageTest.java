@@ -296,7 +296,7 @@ class DamageTest {
         assertEquals(0, assertThrows(DamagedException.class,
                 () -> IntStream.rangeClosed(1, 200).forEach(index -> node.store.slot(0, index))).index());
         assertEquals(Store.Health.FAILED, node.store.health());
-        assertTrue(node.store.trouble().contains("restart the node"), node.store.trouble());
+        assertTrue(node.store.needsReopening(), node.store.trouble());
         node.settle();
         assertEquals(List.of(), node.files(Snapshot.FILE));
         node.losePowerAndStart();

@@ -1,6 +1,7 @@
 package dev.hawser.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -91,6 +92,7 @@ class DiskTroubleTest {
         assertEquals(before, node.store.synced());
         assertEquals(Store.Health.FAILED, node.store.health());
         assertTrue(node.store.trouble().contains("Input/output error"), node.store.trouble());
+        assertFalse(node.store.needsReopening());
     }
 
     @Test
@@ -117,6 +119,16 @@ class DiskTroubleTest {
         node.store.save(0, Runs.promise(0, 2, 1));
         assertTrue(isDurable(node.store.flush()));
         assertEquals(Store.Health.FULL, node.store.health());
+    }
+
+    @Test
+    void aNeighbourThatTakesAllFreeSpaceDoesNotGetTheWholeBallast() {
+        appendAndCommit(0);
+        for (int term = 2; term <= 6; term++) {
+            node.disk.setCapacity(node.disk.usedBytes());
+            node.store.save(0, Runs.promise(0, term, 1));
+            assertTrue(isDurable(node.store.flush()), "the vote of term " + term);
+        }
     }
 
     @Test

@@ -15,13 +15,16 @@ import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.FileDisk;
-import dev.hawser.storage.disk.WholeFiles;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +43,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real files and real threads. */
 @Timeout(120)
@@ -122,6 +127,33 @@ class FileStoreTest {
         try (Store store = open()) {
             assertEquals(10_000, store.takeRecovered().get(0).committed().index());
             assertEquals(new Store.Head(10_000, 10_000), store.head(0, stream));
+        }
+    }
+
+    /** Cut in the middle of a page, a mapping reads as zeros to the end of that page, and faults beyond it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void indexFilesCutUnderTheirMappingsGiveNoWrongAnswerAndAreRebuilt(int keptBytes) throws IOException {
+        Id128 stream = Runs.streamKey("s");
+        try (Store store = open()) {
+            fill(store, 400);
+            while (!Files.exists(folder.resolve(Snapshot.FILE))) {
+                Thread.onSpinWait();
+            }
+        }
+        try (Store store = open(); DirectoryStream<Path> indexes = Files.newDirectoryStream(folder, "index-*")) {
+            for (Path index : indexes) {
+                try (FileChannel file = FileChannel.open(index, StandardOpenOption.WRITE)) {
+                    file.truncate(keptBytes);
+                }
+            }
+            assertThrows(DamagedException.class, () -> IntStream.rangeClosed(1, 400)
+                    .forEach(version -> assertEquals(version, store.findVersion(0, stream, version))));
+            assertTrue(store.needsReopening(), store.trouble());
+        }
+        try (Store store = open()) {
+            IntStream.rangeClosed(1, 400)
+                    .forEach(version -> assertEquals(version, store.findVersion(0, stream, version)));
         }
     }
 

@@ -179,6 +179,16 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public boolean needsReopening() {
+        return store.needsReopening();
+    }
+
+    @Override
+    public long spareBytes() {
+        return store.spareBytes();
+    }
+
+    @Override
     public String trouble() {
         return store.trouble();
     }

@@ -1,29 +1,41 @@
 package dev.hawser.storage.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** Whether the disk can take writes, and the ballast file that keeps a little room on a full one. */
+/** Whether the disk can take writes, and how much room is left on one that is full. */
 public final class DiskState {
-    private static final String BALLAST = "reserve";
-    private static final int MOST_BALLAST_BYTES = 1 << 20;
+    private record Failure(String cause, boolean endsWhenReopened) {}
 
     private final Disk disk;
     private final long reserveBytes;
     private final Runnable onChange;
-    private volatile @Nullable String failure;
+    private final Ballast ballast;
+    private volatile @Nullable Failure failure;
     private volatile boolean shortOfSpace;
-    private boolean hasBallast;
+    private volatile long spareBytes;
     private long writtenSinceCheck;
 
     public DiskState(Disk disk, long reserveBytes, Runnable onChange) {
         this.disk = disk;
         this.reserveBytes = reserveBytes;
         this.onChange = onChange;
+        ballast = new Ballast(disk, reserveBytes);
     }
 
     public boolean hasFailed() {
         return failure != null;
+    }
+
+    public boolean needsReopening() {
+        Failure failed = failure;
+        return failed != null && failed.endsWhenReopened;
+    }
+
+    /** What the log could still take, as last seen, and leave half of the ballast for small records. */
+    public long spareBytes() {
+        return spareBytes;
     }
 
     public boolean isShortOfSpace() {
@@ -31,9 +43,9 @@ public final class DiskState {
     }
 
     public String trouble() {
-        String failed = failure;
+        Failure failed = failure;
         if (failed != null) {
-            return failed;
+            return failed.cause;
         }
         return shortOfSpace
                 ? "the disk that holds " + disk + " is full; writes resume once "
@@ -41,18 +53,28 @@ public final class DiskState {
                 : "";
     }
 
+    /** For a fault in what the store derives from its log. */
+    public void failUntilReopened(String cause) {
+        fail(new Failure(cause, true));
+    }
+
+    public void fail(Throwable cause) {
+        if (cause instanceof IOException || cause instanceof UncheckedIOException) {
+            fail(new Failure("a write to " + disk + " failed (" + cause + "); check the disk, then restart the node",
+                    false));
+        } else {
+            failUntilReopened("the store in " + disk + " met an unexpected error (" + cause + ")");
+        }
+    }
+
     /** The first cause is the one that is kept. */
-    public void fail(String cause) {
+    private void fail(Failure cause) {
         synchronized (this) {
             if (failure == null) {
                 failure = cause;
             }
         }
         onChange.run();
-    }
-
-    public void fail(Throwable cause) {
-        fail("a write to " + disk + " failed (" + cause + "); check the disk, then restart the node");
     }
 
     /** Whether a file of this size can be written without taking the last of the room that the log needs. */
@@ -64,7 +86,7 @@ public final class DiskState {
 
     public void wrote(long bytes) throws IOException {
         writtenSinceCheck += bytes;
-        if (writtenSinceCheck >= reserveBytes / 4) {
+        if (writtenSinceCheck >= reserveBytes / 4 || shortOfSpace) {
             checkSpace();
         }
     }
@@ -72,23 +94,18 @@ public final class DiskState {
     public void checkSpace() throws IOException {
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
+        spareBytes = free + ballast.heldBytes() - ballast.wholeBytes() / 2;
         setShortOfSpace(free < (shortOfSpace ? 2 * reserveBytes : reserveBytes));
-        if (!shortOfSpace && !hasBallast) {
-            int bytes = Math.clamp(reserveBytes / 16, 4 * disk.blockBytes(), MOST_BALLAST_BYTES);
-            if (!disk.list().contains(BALLAST)) {
-                WholeFiles.replace(disk, BALLAST, new byte[bytes]);
-            }
-            hasBallast = true;
+        if (!shortOfSpace) {
+            ballast.refill();
         }
     }
 
-    /** A write found no space. Returns whether some was made by giving up the ballast. */
+    /** A write found no space. Returns whether some was made by giving up part of the ballast. */
     public boolean ranOutOfSpace() throws IOException {
+        spareBytes = ballast.heldBytes() - ballast.wholeBytes() / 2;
         setShortOfSpace(true);
-        hasBallast = false;
-        boolean found = disk.list().contains(BALLAST);
-        disk.delete(BALLAST);
-        return found;
+        return ballast.releaseSlice();
     }
 
     private void setShortOfSpace(boolean value) {

@@ -168,7 +168,7 @@ public final class IndexFiles {
     private @Nullable Table step(TableBuilder builder) throws IOException {
         try {
             return builder.step(stepRows);
-        } catch (IOException | IndexDamagedException e) {
+        } catch (IOException | IndexDamagedException | InternalError e) {
             builder.abandon();
             throw e;
         }

@@ -14,6 +14,7 @@ final class MergedRows implements TableBuilder.Rows {
     private static final class Cursor {
         final TableSection source;
         final long[] row = new long[Section.MOST_WORDS];
+        final long[] group = new long[TableLayout.GROUP_ROWS * Section.MOST_WORDS];
         long next;
 
         Cursor(TableSection source) {
@@ -24,7 +25,7 @@ final class MergedRows implements TableBuilder.Rows {
             if (next == source.rows()) {
                 return false;
             }
-            source.readInOrder(next++, row);
+            source.readInOrder(next++, group, row);
             return true;
         }
     }

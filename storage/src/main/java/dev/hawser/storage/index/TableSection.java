@@ -5,9 +5,14 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
-/** One section of a mapped index file. No answer rests on a word that has not passed its check. */
+/**
+ * One section of a mapped index file. No answer rests on a word that has not passed its check. The file can change
+ * under the mapping, so a word is used as it was read for the check, and never read again.
+ */
 final class TableSection {
     static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final int BUCKET_WORDS = TableLayout.FILTER_WORDS + 1;
+    private static final long[] NO_WORDS = {};
 
     private final String file;
     private final MemorySegment bytes;
@@ -41,72 +46,72 @@ final class TableSection {
 
     /** Copies out the last row with these two words whose version, if rows have one, is at most {@code version}. */
     boolean find(long first, long second, long version, long[] row) {
-        long bucket = checkedBucket(TableLayout.bucketOf(first, buckets));
-        long missing = 0;
-        for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
-            missing |= TableLayout.filterBit(first, word) & ~word(bucket, word);
+        long bucket = bucketAt(TableLayout.bucketOf(first, buckets));
+        while (true) {
+            long check = seed + bucket;
+            long missing = 0;
+            for (int word = 0; word < TableLayout.FILTER_WORDS; word++) {
+                long bits = word(bucket, word);
+                check = Checksums.fold(check, bits);
+                missing |= TableLayout.filterBit(first, word) & ~bits;
+            }
+            long start = word(bucket, TableLayout.FILTER_WORDS);
+            if (Checksums.fold(check, start) == word(bucket, BUCKET_WORDS)) {
+                return missing == 0 && search(bucket, start, first, second, version, row);
+            }
+            mend(bucket, BUCKET_WORDS);
         }
-        return missing == 0 && search(bucket, first, second, version, row);
     }
 
-    private boolean search(long bucket, long first, long second, long version, long[] row) {
-        check(bucket + TableLayout.BUCKET_BYTES, TableLayout.FILTER_WORDS + 1);
-        long start = word(bucket, TableLayout.FILTER_WORDS);
-        long end = word(bucket + TableLayout.BUCKET_BYTES, TableLayout.FILTER_WORDS);
+    private boolean search(long bucket, long start, long first, long second, long version, long[] row) {
+        copyChecked(bucket + TableLayout.BUCKET_BYTES, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
+        long end = row[0];
         long low = start;
         for (long high = end; low < high;) {
             long middle = (low + high) >>> 1;
-            if (isAfter(rowAt(middle), first, second, version)) {
+            long at = rowAt(middle);
+            if (isAfter(word(at, 0), word(at, 1), word(at, 2), first, second, version)) {
                 high = middle;
             } else {
                 low = middle + 1;
             }
         }
         // The search read unchecked rows, but the two on either side of where it stopped prove the result.
-        if ((low < end && !isAfter(checkedRow(low), first, second, version))
-                || (low > start && isAfter(checkedRow(low - 1), first, second, version))) {
-            return search(bucket, first, second, version, row); // One has been mended since it misled the search.
+        if ((low < end && !copyAndCompare(low, first, second, version, row))
+                || (low > start && copyAndCompare(low - 1, first, second, version, row))) {
+            return search(bucket, start, first, second, version, row); // One has been mended since it misled the search.
         }
-        if (low == start) {
-            return false;
-        }
-        copy(low - 1, row);
-        return row[0] == first && row[1] == second;
+        return low > start && row[0] == first && row[1] == second;
     }
 
-    private long checkedRow(long row) {
-        checkGroupOf(row);
-        return rowAt(row);
+    /** Copies out a row, and returns whether it comes after the key. */
+    private boolean copyAndCompare(long number, long first, long second, long version, long[] row) {
+        copyChecked(groupAt(number), groupWords(), (int) (number % TableLayout.GROUP_ROWS) * rowWords, rowWords, row);
+        return isAfter(row[0], row[1], row[2], first, second, version);
     }
 
-    private boolean isAfter(long at, long first, long second, long version) {
-        if (word(at, 0) != first) {
-            return word(at, 0) > first;
+    private boolean isAfter(long rowFirst, long rowSecond, long rowVersion, long first, long second, long version) {
+        if (rowFirst != first) {
+            return rowFirst > first;
         }
-        return word(at, 1) != second ? word(at, 1) > second : hasVersion && word(at, 2) > version;
+        return rowSecond != second ? rowSecond > second : hasVersion && rowVersion > version;
     }
 
-    /** For reading all rows in order, from row 0. */
-    void readInOrder(long number, long[] row) {
-        if (number % TableLayout.GROUP_ROWS == 0) {
-            checkGroupOf(number);
+    /** For reading all rows in order, from row 0. {@code group} keeps a group of rows between calls. */
+    void readInOrder(long number, long[] group, long[] row) {
+        int place = (int) (number % TableLayout.GROUP_ROWS);
+        if (place == 0) {
+            copyChecked(groupAt(number), groupWords(), 0, groupWords(), group);
         }
-        copy(number, row);
+        System.arraycopy(group, place * rowWords, row, 0, rowWords);
     }
 
     void checkAll() {
         for (long bucket = 0; bucket <= buckets; bucket++) {
-            checkedBucket(bucket);
+            copyChecked(bucketAt(bucket), BUCKET_WORDS, 0, 0, NO_WORDS);
         }
         for (long row = 0; row < rows; row += TableLayout.GROUP_ROWS) {
-            checkGroupOf(row);
-        }
-    }
-
-    private void copy(long number, long[] row) {
-        long at = rowAt(number);
-        for (int word = 0; word < rowWords; word++) {
-            row[word] = word(at, word);
+            copyChecked(groupAt(row), groupWords(), 0, 0, NO_WORDS);
         }
     }
 
@@ -118,28 +123,37 @@ final class TableSection {
         return rowsAt + row / TableLayout.GROUP_ROWS * groupBytes;
     }
 
-    private void checkGroupOf(long row) {
-        check(groupAt(row), TableLayout.GROUP_ROWS * rowWords);
+    private int groupWords() {
+        return TableLayout.GROUP_ROWS * rowWords;
     }
 
-    private long checkedBucket(long bucket) {
-        long at = bucketsAt + bucket * TableLayout.BUCKET_BYTES;
-        check(at, TableLayout.FILTER_WORDS + 1);
-        return at;
+    private long bucketAt(long bucket) {
+        return bucketsAt + bucket * TableLayout.BUCKET_BYTES;
     }
 
-    private void check(long at, int words) {
-        if (!isSound(at, words) && !parity.mend(at, words + 1, () -> isSound(at, words))) {
-            throw new IndexDamagedException(file);
+    /** Copies {@code count} of the words that one check covers, after the first {@code skip}. */
+    private void copyChecked(long at, int words, int skip, int count, long[] into) {
+        while (!copyIfSound(at, words, skip, count, into)) {
+            mend(at, words);
         }
     }
 
-    private boolean isSound(long at, int words) {
+    private boolean copyIfSound(long at, int words, int skip, int count, long[] into) {
         long check = seed + at;
         for (int word = 0; word < words; word++) {
-            check = Checksums.fold(check, word(at, word));
+            long value = word(at, word);
+            check = Checksums.fold(check, value);
+            if (word >= skip && word < skip + count) {
+                into[word - skip] = value;
+            }
         }
         return check == word(at, words);
+    }
+
+    private void mend(long at, int words) {
+        if (!parity.mend(at, words + 1, () -> copyIfSound(at, words, 0, 0, NO_WORDS))) {
+            throw new IndexDamagedException(file);
+        }
     }
 
     private long word(long at, int word) {

@@ -1,0 +1,57 @@
+package dev.hawser.storage.disk;
+
+import java.io.IOException;
+
+/**
+ * A file that holds room for the log on a disk that fills. It is given up a slice at a time, since whatever filled the
+ * disk may take all that becomes free. Only the log's writer uses it.
+ */
+final class Ballast {
+    private static final String FILE = "reserve";
+    private static final int LEAST_BLOCKS = 32;
+    private static final int MOST_BYTES = 8 << 20;
+    private static final int SLICES = 16;
+
+    private final Disk disk;
+    private final int wholeBytes;
+    private long heldBytes = -1;
+
+    Ballast(Disk disk, long reserveBytes) {
+        this.disk = disk;
+        wholeBytes = Math.clamp(reserveBytes / 4, LEAST_BLOCKS * disk.blockBytes(), MOST_BYTES);
+    }
+
+    int wholeBytes() {
+        return wholeBytes;
+    }
+
+    long heldBytes() throws IOException {
+        if (heldBytes < 0) {
+            heldBytes = disk.list().contains(FILE) ? disk.size(FILE) : 0;
+        }
+        return heldBytes;
+    }
+
+    void refill() throws IOException {
+        if (heldBytes() < wholeBytes) {
+            WholeFiles.replace(disk, FILE, new byte[wholeBytes]);
+            heldBytes = wholeBytes;
+        }
+    }
+
+    /** Returns false if nothing was left. */
+    boolean releaseSlice() throws IOException {
+        heldBytes = -1; // An operator in search of room may have deleted the file.
+        if (heldBytes() == 0) {
+            return false;
+        }
+        heldBytes = Math.max(0, heldBytes - wholeBytes / SLICES);
+        try (Disk.Output out = disk.open(FILE, Disk.Access.CACHED)) {
+            out.resize(heldBytes);
+        } catch (Disk.FullException copyOnWrite) {
+            disk.delete(FILE);
+            heldBytes = 0;
+        }
+        return true;
+    }
+}
