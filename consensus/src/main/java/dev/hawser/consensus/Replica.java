@@ -11,8 +11,8 @@ import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.Tip;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.message.Message.Ack;
+import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.protocol.quorum.Roster;
@@ -23,6 +23,7 @@ import dev.hawser.protocol.quorum.Vouch;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -354,7 +355,11 @@ public final class Replica {
 
     /** Whether enough members can be reached for the shard to have a leader on this side of any partition. */
     public boolean reachesMajority() {
-        return quorum().isMajority(host.peers()::reachable);
+        return isMajority(host.peers()::reachable);
+    }
+
+    public boolean isMajority(IntPredicate nodes) {
+        return quorum().isMajority(nodes);
     }
 
     public long term() {

@@ -5,40 +5,48 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node's copy of the directory can be trusted to know of revoked credentials. Clients are turned away until
- * it is as new as the cluster's was when the node started, and again once the node has been cut off for so long that the
- * others would replace it.
+ * it is as new as the cluster's was when the node started, within {@link Settings#CUT_OFF_MILLIS} of when it last
+ * matched its peers', and while the node's own key is retired.
  */
 final class Currency {
-    private final ShardSet shards;
-    private final Loop loop;
-    private final long graceNanos;
-    private volatile @Nullable String starting = "this node has just started";
-    private volatile String cutOff = "this node has been paused for longer than repair-grace";
-    private volatile long trustedUntil;
-    private long reviewedAt;
-    private long wokeAt;
-    private long outOfTouchAt;
+    /** The rest is a margin for a clock that runs slower than the operator's. */
+    private static final long TRUST_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.CUT_OFF_MILLIS) * 9 / 10;
 
-    Currency(ShardSet shards) {
+    private final ShardSet shards;
+    private final Flusher flusher;
+    private final Loop loop;
+    private volatile @Nullable String starting = "this node has just started";
+    private volatile String cutOff = "this node has been paused";
+    private volatile long trustedUntil;
+    private volatile long knownKeyFloor;
+    private volatile boolean retired;
+
+    Currency(ShardSet shards, Flusher flusher) {
         this.shards = shards;
+        this.flusher = flusher;
         loop = shards.loop;
-        graceNanos = TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis());
-        reviewedAt = loop.now();
-        wokeAt = reviewedAt;
-        outOfTouchAt = reviewedAt;
-        trustedUntil = reviewedAt + graceNanos;
+        trustedUntil = loop.now() - 1;
     }
 
     /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
     @Nullable
     String trouble() {
+        if (retired) {
+            return "this node's key is retired; it has been removed, or needs `hawser keys enrol`";
+        }
         if (!shards.anySure() && starting != null) {
             return starting;
         }
         return loop.platform.nanos() - trustedUntil > 0 ? cutOff : null;
     }
 
+    /** From any thread. */
+    void learnKeyFloor(long floor) {
+        knownKeyFloor = floor;
+    }
+
     void review() {
+        retired = flusher.signer().enrolment().rank() < Math.max(knownKeyFloor, loop.directory.keyFloor(loop.self()));
         if (!shards.anySure() && starting != null) {
             boolean level = shards.all().isEmpty() && hasPeers() && !isBehindPeers();
             starting = level ? null : explain("serves none of its shards yet", "is still catching up on the directory");
@@ -47,25 +55,33 @@ final class Currency {
     }
 
     private void renewTrust(long now) {
-        long failure = loop.settings.failureNanos();
-        wokeAt = now - reviewedAt > failure ? now : wokeAt;
-        reviewedAt = now;
-        // Pulses from before a pause seem recent for a while after it.
-        boolean inTouch = now - wokeAt > failure * 3 / 2 && isInTouch();
-        outOfTouchAt = inTouch ? outOfTouchAt : now;
-        boolean lapsed = now - trustedUntil > 0;
-        // A peer's directory version is only its word, so it cannot hold this node back for ever.
-        if (inTouch && (!lapsed || !isBehindPeers() || now - outOfTouchAt > graceNanos)) {
-            trustedUntil = now + graceNanos;
-        } else if (lapsed) {
-            cutOff = explain("has been out of touch for longer than repair-grace", "is cut off from the directory");
+        long earned = Math.min(trustEarned(), TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis()));
+        if (earned > 0 && now + earned - trustedUntil > 0) {
+            trustedUntil = now + earned;
+        } else if (now - trustedUntil > 0) {
+            cutOff = explain("is cut off, or behind on the directory", "is cut off from the directory");
         }
     }
 
-    /** A shard's majority will do, so that an outage of the directory stops no other shard. */
-    private boolean isInTouch() {
-        return shards.liveness.directoryHops() < Pulse.UNREACHABLE_HOPS
-                || shards.all().stream().anyMatch(shard -> shard.replica.reachesMajority());
+    /**
+     * For how many nanoseconds the present pulses vouch for the copy, allowing for their age. A shard's majority will do,
+     * so that an outage of the directory stops no other shard. Peers that are ahead do not count towards it, so one that
+     * only claims to be ahead holds nobody back.
+     */
+    private long trustEarned() {
+        Liveness liveness = shards.liveness;
+        if (liveness.mayBeStale()) {
+            return 0;
+        }
+        long failure = loop.settings.failureNanos();
+        long version = loop.directory.version();
+        if (shards.all().stream().anyMatch(shard -> shard.replica
+                .isMajority(node -> liveness.reachable(node) && !liveness.hasSyncedDirectory(node, version + 1)))) {
+            return Math.max(TRUST_NANOS - failure, failure / 2);
+        }
+        // Nodes that are cut off together pass on an old distance, which grows by a hop with each pulse.
+        int hops = liveness.directoryHops();
+        return hops < Pulse.UNREACHABLE_HOPS && !isBehindPeers() ? TRUST_NANOS - failure - hops * failure / 3 : 0;
     }
 
     private String explain(String withShards, String without) {

@@ -36,6 +36,7 @@ public final class Engine {
     private final Flusher flusher;
     private final Pacer pacer;
     private final ShardSet shards;
+    private final Currency currency;
     private final FrontDoor door;
     private final DirectorySync sync;
     private final DirectoryDesk desk;
@@ -66,7 +67,8 @@ public final class Engine {
         Repairs repairs = new Repairs(loop, flusher);
         CatchUp catchUp = new CatchUp(loop, flusher, repairs);
         shards = new ShardSet(loop, liveness, new ReplicaHost(loop, flusher, liveness, catchUp, pacer), repairs);
-        door = new FrontDoor(loop, shards);
+        currency = new Currency(shards, flusher);
+        door = new FrontDoor(loop, shards, currency);
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
         desk = new DirectoryDesk(loop, flusher, shards, sync);
         lookout = new Lookout(loop, flusher, liveness, desk);
@@ -188,7 +190,12 @@ public final class Engine {
         return CompletableFuture.supplyAsync(work, loop::post);
     }
 
-    /** Whether this node's copy of the directory is no older than the cluster's was when this node started. */
+    /** Tells the node of its own key floor, which a node that its peers shut out cannot learn from the directory. */
+    public void learnKeyFloor(long floor) {
+        currency.learnKeyFloor(floor);
+    }
+
+    /** Whether this node's key is in force, and its copy of the directory is recent enough to serve clients by. */
     public boolean isCurrent() {
         return door.isCurrent();
     }

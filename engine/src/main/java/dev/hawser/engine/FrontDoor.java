@@ -42,11 +42,11 @@ final class FrontDoor {
     /** Whether the disk has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStill;
 
-    FrontDoor(Loop loop, ShardSet shards) {
+    FrontDoor(Loop loop, ShardSet shards, Currency currency) {
         this.loop = loop;
         this.shards = shards;
         directory = loop.directory;
-        currency = new Currency(shards);
+        this.currency = currency;
         reads = new Reads(shards);
         appending = new Admission(shards.throttle.limit(loop.now(), 0), Throttle.ASSURED_BYTES);
     }

@@ -38,6 +38,7 @@ public final class Liveness {
     private volatile long viewedAt;
     private volatile long directoryVersion;
     private long excusedUntil;
+    private long pulsesStaleUntil;
     private long congestedUntil;
     private long sampledAt;
     private boolean congestion;
@@ -48,6 +49,7 @@ public final class Liveness {
         this.boot = boot;
         viewedAt = loop.now();
         excusedUntil = viewedAt;
+        pulsesStaleUntil = viewedAt;
         congestedUntil = viewedAt;
         sampledAt = viewedAt;
         lag = new Lag(loop.settings, viewedAt);
@@ -63,7 +65,7 @@ public final class Liveness {
         return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(),
                 said.lateness(),
                 isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
-                directoryVersion, said.directoryHops(), said.led()).encode();
+                directoryVersion, moving ? said.directoryHops() : Pulse.UNREACHABLE_HOPS, said.led()).encode();
     }
 
     public void heard(Peer from, ByteBuffer bytes) {
@@ -124,6 +126,9 @@ public final class Liveness {
             // This node was itself paused, so the silence says nothing yet about the others.
             excusedUntil = now + loop.settings.failureNanos() / 3;
         }
+        if (now - viewedAt > loop.settings.failureNanos()) {
+            pulsesStaleUntil = now + loop.settings.failureNanos() * 3 / 2;
+        }
         viewedAt = now;
         @Nullable
         Pulse[] next = new Pulse[loop.directory.topology().nodes().size() + 1];
@@ -157,7 +162,7 @@ public final class Liveness {
             congestedUntil = now + loop.settings.failureNanos();
         }
         own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0,
-                0, hops, led);
+                0, mayBeStale() ? Pulse.UNREACHABLE_HOPS : hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
         swamped = !led.isEmpty() && writesPileUp(syncWait);
     }
@@ -230,6 +235,11 @@ public final class Liveness {
     /** Whether this node or a peer has work queueing. */
     boolean congestion() {
         return congestion;
+    }
+
+    /** Pulses from before a pause of this node seem recent for a while after it, and it may think that it still leads. */
+    boolean mayBeStale() {
+        return loop.now() - pulsesStaleUntil < 0;
     }
 
     int directoryHops() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Change;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.message.Message;
 import dev.hawser.sim.world.Machine;
@@ -16,7 +17,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A node that cannot hear of a revocation honours the key for one grace period at most. */
+/** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
 class CutOffTest {
     private static final long GRACE = 10 * SECOND;
     private static final Shape SHAPE = shape(5);
@@ -45,6 +46,57 @@ class CutOffTest {
             s.network.heal();
             s.settle();
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void withTheDefaultGraceAMinorityAndAFrozenNodeStopWithinThirtySeconds() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.e.boot().pause(true);
+            s.isolate(s.d, s.e);
+            s.run(20 * SECOND);
+            assertInstanceOf(Reply.Page.class, s.ask(s.d, s.newRead(token)));
+            s.run(9 * SECOND);
+            s.e.boot().pause(false);
+            for (Machine node : List.of(s.d, s.e)) {
+                assertRefused(s.ask(node, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            }
+            s.never(5 * SECOND, "either is current",
+                    () -> s.d.boot().engine().isCurrent() || s.e.boot().engine().isCurrent());
+        });
+    }
+
+    @Test
+    void aNodeThatHearsItsPeersButGetsNoOrdersStopsToo() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            Machine deaf = s.e.boot().leads(Shards.DIRECTORY) ? s.d : s.e;
+            s.dam((_, to, message) -> to == deaf.node && (message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard bound && bound.shard() == Shards.DIRECTORY)));
+            s.operator.revokeCredential(s.key);
+            s.run(30 * SECOND);
+            assertRefused(s.ask(deaf, s.newRead(token)), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aNodeThatKnowsItsKeyIsRetiredServesNothing() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.operator.order(Change.RemoveNode.byForce(s.e.node));
+            s.run(SECOND);
+            s.assume(s.e.boot().engine().directory().topology().node(s.e.node).removed());
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+
+            s.d.boot().engine().learnKeyFloor(s.d.signer().enrolment().rank() + 1);
+            s.run(200 * MILLI);
+            assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            s.d.kill();
+            s.d.start();
         });
     }
 
