@@ -22,6 +22,7 @@ public final class Cursor {
     private static final int FORMAT_1 = 1;
     private static final int FORMAT = 2;
     private static final int CHECK_BYTES = 9;
+    private static final int MOST_SHARDS = 1 << 16;
     private static final int HAS_SKIP = 1;
     private static final int HAS_FINGERPRINT = 2;
     private static final int FLAG_BITS = 2;
@@ -104,6 +105,7 @@ public final class Cursor {
         int flagBits = format == FORMAT ? FLAG_BITS : 1;
         List<Place> places = new ArrayList<>();
         do {
+            WireReader.require(places.size() < MOST_SHARDS, "too many shards");
             long packed = in.number();
             long flags = packed & ((1 << flagBits) - 1);
             WireReader.require(packed >> flagBits < WireReader.MAX_NUMBER >> FLAG_BITS, "index out of range");

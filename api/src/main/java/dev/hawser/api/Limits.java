@@ -61,6 +61,20 @@ public final class Limits {
                 && event.type().equals(POSITION_TYPE) && !event.json();
     }
 
+    /** Returns why a stream that has no events yet cannot have this name, or null. */
+    public static @Nullable String newStreamProblem(String stream) {
+        return stream.startsWith(POSITION_PREFIX)
+                ? newNameProblem("position name", stream.substring(POSITION_PREFIX.length()))
+                : newNameProblem("stream name", stream);
+    }
+
+    /** As {@link #nameProblem}, for something new that is named in a URL's path. */
+    public static @Nullable String newNameProblem(String what, String name) {
+        return name.equals(".") || name.equals("..")
+                ? "the " + what + " cannot be '" + name + "', which HTTP clients drop from a URL; choose another name"
+                : nameProblem(what, name);
+    }
+
     /** Returns what is wrong with a name or id, or null. */
     public static @Nullable String nameProblem(String what, String name) {
         if (name.isEmpty()) {

@@ -24,7 +24,7 @@ public final class Main {
     public static void main(String[] args) {
         HeadStart.of(args.length > 0 ? args[0] : "");
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        System.exit(run(new Terminal(System.in, out, System.err, Terminal.errorsGoToScreen()), args));
+        System.exit(run(new Terminal(System.in, out, System.err, true), args));
     }
 
     /** Runs one command in this process, and returns its exit code. */

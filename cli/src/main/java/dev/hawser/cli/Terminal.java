@@ -8,11 +8,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A command's three streams. Results go to standard output; progress and errors go to standard error. */
 public final class Terminal {
     /** The reader of standard output has gone, as {@code head} does. The command ends without a message. */
-    static final class OutputClosed extends RuntimeException {
+    public static final class OutputClosed extends RuntimeException {
     }
 
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -22,18 +23,21 @@ public final class Terminal {
     private final OutputStream out;
     private final PrintStream err;
     private final boolean screen;
+    private final boolean ofProcess;
     private boolean progressShown;
     private long progressShownAt;
 
-    Terminal(InputStream in, OutputStream out, OutputStream err, boolean screen) {
+    /** {@code ofProcess} says that these are the process's own streams. */
+    Terminal(InputStream in, OutputStream out, OutputStream err, boolean ofProcess) {
         this.in = in;
         this.out = out;
         this.err = new PrintStream(err, true, StandardCharsets.UTF_8);
-        this.screen = screen;
+        this.ofProcess = ofProcess;
+        screen = ofProcess && errorsGoToScreen();
     }
 
     /** Java cannot tell where standard error alone goes, so the launcher says. */
-    static boolean errorsGoToScreen() {
+    private static boolean errorsGoToScreen() {
         return Boolean.getBoolean("hawser.screen");
     }
 
@@ -57,6 +61,11 @@ public final class Terminal {
     /** Standard output, buffered until {@link #flush()} or the command's end. */
     public OutputStream out() {
         return out;
+    }
+
+    /** The pipe that standard output leads into, or null. */
+    public @Nullable OutputPipe pipe() throws IOException {
+        return ofProcess ? OutputPipe.ofProcess() : null;
     }
 
     PrintStream err() {

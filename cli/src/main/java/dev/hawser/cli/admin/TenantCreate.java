@@ -116,7 +116,7 @@ public final class TenantCreate extends AdminCommand {
     }
 
     private static void add(Set<String> names, String name, String where) {
-        String problem = Limits.nameProblem("tenant name", name);
+        String problem = Limits.newNameProblem("tenant name", name);
         requireUsage(problem == null, where + problem);
         // A tenant cannot be deleted or renamed, and such a name is nearly always a slip.
         requireUsage(name.equals(name.strip()), where + "the tenant name begins or ends with a blank or a line break");

@@ -1,17 +1,15 @@
 package dev.hawser.cli.events;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
-import dev.hawser.client.feed.Positions;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,7 +37,8 @@ public final class ReadCommand extends HawserCommand {
     String token;
 
     @Option(names = "--from", paramLabel = "V", description = "The first version to print.")
-    long from;
+    @Nullable
+    Long firstVersion;
 
     @Option(names = "--follow", description = "Keep printing events as they are committed; with --json, one a line.")
     boolean follow;
@@ -69,7 +68,7 @@ public final class ReadCommand extends HawserCommand {
 
     @Override
     protected void run() throws IOException {
-        requireRange("--from", from, 0, WireReader.MAX_NUMBER - 1);
+        requireRange("--from", from(), 0, WireReader.MAX_NUMBER - 1);
         requireRange("--limit", limit, 1, Long.MAX_VALUE);
         requireRange("--node", node, 0, Integer.MAX_VALUE);
         // Both are often pasted, or cut from a line that ends in CRLF.
@@ -89,11 +88,11 @@ public final class ReadCommand extends HawserCommand {
         if (asFeed && backward) {
             throw CliException.usage("--backward takes a stream, and none of --follow, --cursor and --position");
         }
-        if (from > 0 && stream == null) {
+        if (from() > 0 && stream == null) {
             throw CliException
                     .usage("--from is a version of one stream; resume a tenant's feed with --cursor or --position");
         }
-        if ((from > 0 && resumes) || (cursor != null && position != null)) {
+        if ((from() > 0 && resumes) || (cursor != null && position != null)) {
             throw CliException.usage("choose one of --from, --cursor and --position");
         }
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)));
@@ -106,44 +105,33 @@ public final class ReadCommand extends HawserCommand {
         }
     }
 
-    private void readFeed(HawserClient client, EventPrinter printer) {
+    private void readFeed(HawserClient client, EventPrinter printer) throws IOException {
         Feeds feeds = Feeds.of(client);
-        Positions positions = feeds.positions(tenant);
-        String name = position;
-        String start = name == null ? cursor : positions.load(name).cursor();
+        PositionSaver saver = position == null ? null : new PositionSaver(feeds.positions(tenant), position);
+        String start = saver == null ? cursor : saver.cursor();
         if (!allTenants) {
             // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
             List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
-                    ReadOptions.backward().withFrom(Math.max(1, from)).withLimit(1).withToken(token)).events();
+                    ReadOptions.backward().withFrom(Math.max(1, from())).withLimit(1).withToken(token)).events();
             if (start == null && stream != null && !nearest.isEmpty()) {
                 start = feeds.cursorAtAppend(nearest.getFirst());
             }
         }
         FeedPrinter feed = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
-                printer, limit,
-                name == null ? _ -> {} : reached -> save(positions, name, reached));
+                printer, limit, saver);
         if (follow) {
-            feed.follow(start, from);
+            feed.follow(start, from());
         } else {
             feed.printExisting(start);
         }
     }
 
-    private static void save(Positions positions, String name, String cursor) {
-        try {
-            positions.save(name, cursor);
-        } catch (HawserException refusal) {
-            throw refusal.code() != ErrorCode.FORBIDDEN
-                    ? refusal
-                    : CliException.of(ErrorCode.FORBIDDEN, "the position was not saved, because this credential may"
-                            + " only read; use one that may write, or keep the --cursor yourself");
-        }
-    }
-
     /** With {@code --json}, all pages make one object, as HTTP would give it. */
     private void readStream(HawserClient client, String stream, EventPrinter printer) {
-        ReadOptions options = new ReadOptions(from, Limits.PAGE_EVENTS, backward, token);
-
+        // No version is at or below 0, but to the client 0 means that none was given.
+        ReadOptions options = backward && firstVersion != null && firstVersion == 0
+                ? new ReadOptions(Request.Read.PAST_THE_END, Limits.PAGE_EVENTS, false, token)
+                : new ReadOptions(from(), Limits.PAGE_EVENTS, backward, token);
         Reply.Page last = null;
         for (Reply.Page page : client.scan(tenant, stream, options, limit)) {
             printer.print(page.events());
@@ -153,6 +141,10 @@ public final class ReadCommand extends HawserCommand {
         printer.end(
                 "\"next\":" + (next == 0 ? null : next) + ",\"head\":" + last.head() + ",\"token\":\"" + last.token()
                         + "\",\"served_by\":" + last.servedBy());
+    }
+
+    private long from() {
+        return Objects.requireNonNullElse(firstVersion, 0L);
     }
 
     private EventPrinter.Format format() {

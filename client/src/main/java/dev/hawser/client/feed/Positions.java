@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cursors saved under names. Each name is a stream of the tenant, so a position is as durable as the events it points
- * at. Any feed's cursor may be saved, the all-tenants feed's too. Saving takes a credential that may write.
+ * at. A name keeps to one feed: the tenant's, one of its streams', or all tenants'. Saving takes a credential that may
+ * write.
  */
 public final class Positions {
     public static final int NAME_BYTES = Limits.NAME_BYTES - Limits.POSITION_PREFIX.length();
@@ -52,11 +53,15 @@ public final class Positions {
         });
     }
 
+    /** Moves the position on. A cursor behind the saved one, as a stale reader's is, gets a version conflict. */
     public Saved save(String name, String cursor) {
         return save(name, cursor, Request.Append.ANY_VERSION);
     }
 
-    /** Saves only if nobody else has since {@code expectedVersion}, which fences a second reader of the same name. */
+    /**
+     * Saves only if nobody else has since {@code expectedVersion}, which fences a second reader of the same name. This
+     * form can also rewind the position.
+     */
     public Saved save(String name, String cursor, long expectedVersion) {
         try {
             // Not interruptible: the deadline ends the wait, and says truly whether anything may have been written.

@@ -1,9 +1,13 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Follower;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -16,6 +20,7 @@ import java.util.stream.Stream;
 /** A feed as server-sent events. Each message's id is the cursor after it. */
 final class EventStream implements Response.Chunks {
     static final String TYPE = "text/event-stream";
+    static final String LAST_ID = "last-event-id";
 
     private final Follower follower;
     private final FeedLease lease;
@@ -36,6 +41,30 @@ final class EventStream implements Response.Chunks {
         this.closed = closed;
     }
 
+    /**
+     * The answer to a request for a stream that cannot begin. A standard EventSource gives up for ever on any status but
+     * 200, and reconnects when a stream ends, so a passing fault is a stream that ends at once. Other clients are told of
+     * overload as usual, since they can slow down.
+     */
+    static Response refuse(HttpHeaders request, Problem problem) {
+        Response refusal = problem.response();
+        // The standard has every EventSource send no-cache.
+        boolean reconnectsItself = request.contains(LAST_ID)
+                || request.containsValue(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE, true);
+        return isPassing(refusal) && (reconnectsItself || refusal.status() != ErrorCode.OVERLOADED.httpStatus())
+                ? new Response(200, TYPE, comment(refusal), refusal.headers(), null)
+                : refusal;
+    }
+
+    private static boolean isPassing(Response refusal) {
+        return refusal.status() >= 500 || refusal.status() == ErrorCode.OVERLOADED.httpStatus();
+    }
+
+    /** Not an event, because {@code problem} tells a reader to stop. The JSON has no line break. */
+    private static List<ByteBuffer> comment(Response refusal) {
+        return Stream.of(text(": reconnect: "), refusal.body(), text("\n\n")).flatMap(List::stream).toList();
+    }
+
     Response response() {
         return new Response(200, TYPE, text(": following\n\n"), Map.of("x-accel-buffering", "no"), this);
     }
@@ -48,7 +77,8 @@ final class EventStream implements Response.Chunks {
         }
         return follower.nextAsync(heartbeat).thenApplyAsync(this::messages, encoder).exceptionally(error -> {
             ended = true;
-            return message("event: problem", Problem.from(error, false).response().body());
+            Response refusal = Problem.from(error, false).response();
+            return isPassing(refusal) ? comment(refusal) : message("event: problem", refusal.body());
         });
     }
 

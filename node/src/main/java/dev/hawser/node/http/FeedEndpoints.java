@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds, as pages or as server-sent events, and their named positions. */
 final class FeedEndpoints {
@@ -102,9 +103,19 @@ final class FeedEndpoints {
             }).thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
-        String lastSeen = call.headers().get("last-event-id", "");
+        String lastSeen = call.headers().get(EventStream.LAST_ID, "");
+        CompletableFuture<Response> opened;
+        try {
+            opened = follow(feeds, lease, scope, lastSeen.isEmpty() ? cursor : lastSeen);
+        } catch (Problem refusal) {
+            opened = CompletableFuture.failedFuture(refusal);
+        }
+        return opened.exceptionally(error -> EventStream.refuse(call.headers(), Problem.from(error, false)));
+    }
+
+    private CompletableFuture<Response> follow(Feeds feeds, FeedLease lease, FeedScope scope, @Nullable String cursor) {
         acquire(streams, "event streams");
-        return feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen).whenComplete((_, error) -> {
+        return feeds.followAsync(scope, cursor).whenComplete((_, error) -> {
             if (error != null) {
                 streams.release();
             }

@@ -37,8 +37,12 @@ final class StreamEndpoints {
         String key = call.key();
         Target target = call.target();
         target.allow("from", "limit", "direction", "token");
+        boolean backward = backward(target);
+        long from = target.number("from", 0, 0);
+        // No version is at or below 0, but in a request 0 means that none was given.
+        boolean empty = backward && from == 0 && target.text("from") != null;
         Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
-                target.number("from", 0, 0), target.limit(), backward(target), target.text("token"));
+                empty ? Request.Read.PAST_THE_END : from, target.limit(), backward && !empty, target.text("token"));
         return pages.read(read).thenCompose(reply -> {
             Reply.Page page = Problem.expect(Reply.Page.class, reply);
             return CompletableFuture.supplyAsync(() -> page(page),
