@@ -7,7 +7,6 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Token;
@@ -20,8 +19,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's appends: exactly once by event id, optionally at an expected version. "Duplicate" and "conflict" are
- * answers about the log, so they come only from committed entries, and a version conflict only after a fresh proof.
+ * One shard's appends: exactly once by event id, optionally at an expected version. An append that begins with stored
+ * events is cut down to the others (see {@link Overlap}). "Duplicate" and "conflict" are answers about the log, so
+ * they come only from committed entries, and a version conflict only after a fresh proof.
  */
 final class Appends {
     /** Bounds what a catch-up message must be able to hold. */
@@ -62,7 +62,7 @@ final class Appends {
         } else if (!isRepeat(append)) {
             PendingAppend newest = set.proposals.newest(append.draft.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
-            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedVersion == version) {
+            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedByDraft() == version) {
                 propose(append, version + 1);
             } else {
                 conflict(append, newest);
@@ -114,35 +114,66 @@ final class Appends {
                 return true;
             }
         }
-        long index = precedents(append).repeatAt();
-        if (index != 0) {
-            loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> compare(append, index)));
+        boolean repeats = precedents(append).repeats();
+        if (repeats) {
+            compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.draft, append.stored), false);
         }
-        return index != 0;
+        return repeats;
     }
 
-    private Reply compare(PendingAppend append, long index) {
-        Entry entry = Pages.entry(loop.store, shard.id, index);
-        if (entry.body() instanceof Batch first && first.draft().events().equals(append.draft.events())) {
-            loop.counters.add(Counters.Kind.DUPLICATES, 1);
-            return appended(append, first.lastVersion(), entry.position(), true);
+    /** Away from the loop, a page at a time, so that a long comparison takes turns with reads. */
+    private void compare(PendingAppend append, Overlap overlap, boolean bulk) {
+        loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, () -> {
+            if (overlap.advance()) {
+                return conclude(append, overlap);
+            }
+            compare(append, overlap, true);
+            return null;
+        }));
+    }
+
+    /** Returns the reply, or null if the append has new events and goes back to the loop with only those. */
+    private @Nullable Reply conclude(PendingAppend append, Overlap overlap) {
+        Reply conflict = overlap.conflict();
+        if (conflict != null) {
+            return conflict;
         }
-        return Reply.Failure.of(ErrorCode.ID_CONFLICT, "an event id of this append was used before, for other content");
+        Draft rest = overlap.rest();
+        if (rest == null) {
+            StoredPrefix all = Objects.requireNonNull(overlap.prefix());
+            loop.counters.add(Counters.Kind.DUPLICATES, 1);
+            return appended(append, all.lastVersion(), all.lastEntry(), 0);
+        }
+        append.stored = overlap.prefix();
+        append.draft = rest;
+        append.precedents = Precedents.ahead(loop.store, shard, rest);
+        loop.post(() -> set.fairQueue.submit(rest.tenantId(), () -> submit(append)));
+        return null;
     }
 
     private void conflict(PendingAppend append, @Nullable PendingAppend newest) {
         long version = committedVersion(append);
-        if (newest != null && version == append.expectedVersion) {
+        if (newest != null && version == append.expectedByDraft()) {
             retryAfter(newest, append);
         } else if (append.provedFresh) {
-            append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT,
-                    "the stream is at version " + version + ", not " + append.expectedVersion, 0, version));
+            append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT, whyNot(append, version), 0, version));
         } else {
             shard.awaitFresh(append.deadline, () -> {
                 append.provedFresh = true;
                 submit(append);
             }, () -> append.answer(shard.refusal()));
         }
+    }
+
+    private static String whyNot(PendingAppend append, long version) {
+        StoredPrefix stored = append.stored;
+        if (stored == null) {
+            return "the stream is at version " + version + ", not " + append.expectedVersion;
+        }
+        return "the stream is at version " + version + ", and already has this append's events up to '"
+                + stored.lastId() + "', which is version " + stored.lastVersion()
+                + "; the others are added only if those directly follow version " + append.expectedVersion
+                + " and end the stream";
     }
 
     private void retryAfter(PendingAppend earlier, PendingAppend append) {
@@ -189,7 +220,7 @@ final class Appends {
             PendingAppend append = release();
             loop.counters.add(Counters.Kind.APPENDS, 1);
             set.throttle.served(loop.now() - append.arrivedAt);
-            append.answer(appended(append, append.lastVersion, position, false));
+            append.answer(appended(append, append.lastVersion, position, append.draft.eventKeys().size()));
         }
     }
 
@@ -221,11 +252,11 @@ final class Appends {
         return append;
     }
 
-    private Reply appended(PendingAppend append, long version, Position position, boolean duplicate) {
+    private Reply appended(PendingAppend append, long version, Position position, int added) {
         // The directory's entries belong to no tenant, and nothing reads them by token.
         String token = shard.id == Shards.DIRECTORY
                 ? ""
                 : new Token(shard.id, position).encode(loop.cluster(), append.draft.tenantId());
-        return new Reply.Appended(version, token, duplicate ? 0 : append.draft.eventKeys().size());
+        return new Reply.Appended(version, token, added);
     }
 }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An append on its way through the leader. */
 final class PendingAppend extends Pending {
-    final Draft draft;
     final long expectedVersion;
     /** The tenant's quota on this shard, or 0. */
     final long bytesPerSecond;
@@ -16,6 +15,10 @@ final class PendingAppend extends Pending {
     final long deadline;
     final long arrivedAt;
 
+    /** The events that are not known to be stored: at first all of them, and then those after {@link #stored}. */
+    Draft draft;
+    @Nullable
+    StoredPrefix stored;
     /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
     boolean provedFresh;
     @Nullable
@@ -33,5 +36,10 @@ final class PendingAppend extends Pending {
         this.bytesPerSecond = bytesPerSecond;
         arrivedAt = loop.platform.nanos();
         deadline = arrivedAt + 3 * loop.settings.failureNanos();
+    }
+
+    /** The version at which the stream must be for {@link #draft} to be written. */
+    long expectedByDraft() {
+        return stored == null ? expectedVersion : stored.expectedByRest(expectedVersion);
     }
 }

@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * can be looked up before the append reaches the loop.
  *
  * @param committed the shard's commit before the lookups began
- * @param repeatAt the index of an entry that has one of the append's event ids, or 0
+ * @param repeats whether an entry has one of the append's event ids
  */
-record Precedents(long committed, long version, long repeatAt) {
+record Precedents(long committed, long version, boolean repeats) {
     static Precedents of(Store store, HostedShard shard, Draft draft) {
         long committed = shard.committed();
-        long repeatAt = 0;
-        for (int i = 0; repeatAt == 0 && i < draft.eventKeys().size(); i++) {
-            repeatAt = store.findEvent(shard.id, draft.eventKeys().get(i));
+        boolean repeats = false;
+        for (int i = 0; !repeats && i < draft.eventKeys().size(); i++) {
+            repeats = store.findEvent(shard.id, draft.eventKeys().get(i)) != 0;
         }
-        return new Precedents(committed, store.head(shard.id, draft.streamKey()).version(), repeatAt);
+        return new Precedents(committed, store.head(shard.id, draft.streamKey()).version(), repeats);
     }
 
     /** From any thread. Damage is left for the loop to find. */

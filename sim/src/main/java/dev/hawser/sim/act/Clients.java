@@ -96,11 +96,11 @@ public final class Clients {
 
     private Request nextRequest(Account account) {
         String stream = dice.pick(STREAMS);
-        return switch (dice.nextInt(16)) {
+        return switch (dice.nextInt(17)) {
             case 0, 1, 2, 3, 4 -> append(account, stream, Request.Append.ANY_VERSION);
             case 5, 6 -> append(account, stream, account.versions.getOrDefault(stream, 0L));
-            case 7 -> account.appends.isEmpty() ? read(account.key, account, stream, null) : repeat(account);
-            case 8, 9, 10 -> read(account.key, account, stream, null);
+            case 7, 8 -> account.appends.isEmpty() ? read(account.key, account, stream, null) : repeat(account);
+            case 9, 10, 15 -> read(account.key, account, stream, null);
             case 11, 12 -> read(account.key, account, stream, recentToken(account));
             case 13, 14 -> feed(account);
             default -> intrude(account, stream);
@@ -109,7 +109,7 @@ public final class Clients {
 
     private Request.Append append(Account account, String stream, long expectedVersion) {
         List<Event> batch = new ArrayList<>();
-        for (int left = dice.among(1, 1, 1, 2, 4); left > 0; left--) {
+        for (int left = dice.among(1, 1, 2, 2, 4); left > 0; left--) {
             batch.add(event("e" + ++events));
         }
         account.appends.add(new Request.Append(account.key, account.tenant, stream, expectedVersion, batch));
@@ -122,13 +122,49 @@ public final class Clients {
         return Event.binary(id, "noted", data);
     }
 
-    /** An earlier append again, or its id with other content. */
-    private Request.Append repeat(Account account) {
+    private Request repeat(Account account) {
         Request.Append earlier = dice.oneIn(2) ? account.appends.getLast() : dice.pick(account.appends);
-        return dice.oneIn(4)
-                ? new Request.Append(account.key, account.tenant, earlier.stream(), Request.Append.ANY_VERSION,
-                        List.of(event(earlier.events().getFirst().id())))
-                : earlier;
+        return dice.oneIn(3) ? earlier : regroup(account, earlier);
+    }
+
+    private Request again(Account account, Request request) {
+        return request instanceof Request.Append append && dice.oneIn(4) ? regroup(account, append) : request;
+    }
+
+    /** An earlier append's events as a restarted outbox would send them, or now and then a faulty one. */
+    private Request.Append regroup(Account account, Request.Append earlier) {
+        List<Event> batch = new ArrayList<>(earlier.events());
+        long expected = earlier.expectedVersion();
+        if (dice.oneIn(3)) {
+            List<Request.Append> later = account.appends.stream().dropWhile(other -> !other.equals(earlier)).skip(1)
+                    .filter(other -> other.stream().equals(earlier.stream())).limit(dice.nextInt(1, 3)).toList();
+            later.forEach(other -> other.events().stream()
+                    .filter(event -> batch.stream().noneMatch(held -> held.id().equals(event.id())))
+                    .forEach(batch::add));
+        }
+        if (dice.oneIn(3)) {
+            int dropped = dice.nextInt(batch.size());
+            batch.subList(0, dropped).clear();
+            expected += expected == Request.Append.ANY_VERSION ? 0 : dropped;
+        }
+        if (dice.oneIn(3)) {
+            batch.subList(1 + dice.nextInt(batch.size()), batch.size()).clear();
+        }
+        for (int left = dice.among(0, 1, 2); left > 0; left--) {
+            batch.add(event("e" + ++events));
+        }
+        int place = dice.nextInt(batch.size());
+        switch (dice.nextInt(16)) {
+            case 0, 1 -> batch.set(place, event(batch.get(place).id()));
+            case 2 -> batch.add(place, event("e" + ++events));
+            case 3 -> batch.add(batch.remove(place));
+            case 4, 5 -> expected = account.versions.getOrDefault(earlier.stream(), 0L);
+            case 6, 7 -> expected = Math.max(0, account.versions.getOrDefault(earlier.stream(), 0L) - place);
+            default -> {
+            }
+        }
+        account.appends.add(new Request.Append(earlier.key(), earlier.tenant(), earlier.stream(), expected, batch));
+        return account.appends.getLast();
     }
 
     private Request.Read read(String key, Account account, String stream, @Nullable String token) {
@@ -169,7 +205,7 @@ public final class Clients {
             // A client that tires of waiting sends the same append elsewhere, while the first may still commit.
             world.scheduler.after(dice.spread(20 * MILLI, SECOND), () -> {
                 if (call.reply() == null && !stopped) {
-                    send(account, request, anyNode(), attempt + 1);
+                    send(account, again(account, request), anyNode(), attempt + 1);
                 }
             });
         }
@@ -189,7 +225,7 @@ public final class Clients {
                 account.versions.put(append.stream(), failure.version());
             } else if (failure.code().httpStatus() >= 500 && attempt < MAX_ATTEMPTS && !stopped) {
                 world.scheduler.after(failure.tryNode() == 0 ? dice.spread(10 * MILLI, SECOND) : 0,
-                        () -> send(account, request, node(failure.tryNode()), attempt + 1));
+                        () -> send(account, again(account, request), node(failure.tryNode()), attempt + 1));
             }
         }
     }

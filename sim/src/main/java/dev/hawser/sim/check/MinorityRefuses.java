@@ -22,7 +22,10 @@ import java.util.function.IntPredicate;
 
 /** P5: a node that is cut off from a majority saves nothing, and an append that is called a failure wrote nothing. */
 final class MinorityRefuses extends Check {
-    /** For each append and process: the attempts that have not been refused, less the entries that they made. */
+    /**
+     * For each process and list of events: the attempts that end with those and have not been refused, less the entries
+     * that do. An attempt writes the end of its events, so every entry has an attempt while none of these is negative.
+     */
     private final Map<List<Object>, Integer> mayWrite = new HashMap<>();
 
     MinorityRefuses(World world) {
@@ -32,14 +35,14 @@ final class MinorityRefuses extends Check {
     @Override
     public void asked(Call call) {
         if (call.request instanceof Request.Append append) {
-            mayWrite.merge(List.of(call.boot, append.events()), 1, Integer::sum);
+            count(call.boot, append.events(), 1);
         }
     }
 
     @Override
     public void made(History.Fact fact) {
         if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof Batch batch) {
-            require(spend(fact.maker, batch.draft().events()), () -> fact + " is written after it was refused");
+            require(count(fact.maker, batch.draft().events(), -1), () -> fact + " is written after it was refused");
         }
     }
 
@@ -51,7 +54,7 @@ final class MinorityRefuses extends Check {
         if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
             world.reach(Landmark.OUTCOME_UNKNOWN, call.boot);
         } else if (reply instanceof Reply.Failure failure) {
-            require(spend(call.boot, append.events()), () -> call + " was written, and gives " + failure.code());
+            require(count(call.boot, append.events(), -1), () -> call + " was written, and gives " + failure.code());
             if (isCutOff(call)) {
                 world.reach(Landmark.MINORITY_REFUSED, call.boot);
             }
@@ -60,8 +63,12 @@ final class MinorityRefuses extends Check {
         }
     }
 
-    private boolean spend(Boot boot, List<Event> events) {
-        return mayWrite.merge(List.of(boot, events), -1, Integer::sum) >= 0;
+    private boolean count(Boot boot, List<Event> events, int change) {
+        boolean covered = true;
+        for (int from = 0; from < events.size(); from++) {
+            covered &= mayWrite.merge(List.of(boot, events.subList(from, events.size())), change, Integer::sum) >= 0;
+        }
+        return covered;
     }
 
     /** Whether nothing that the node sent during the call could reach a majority, directly or not. */

@@ -85,9 +85,7 @@ final class ReadYourWrites extends Check {
     private void checkRefusal(Call call, Reply.Failure failure) {
         if (failure.code() == ErrorCode.VERSION_CONFLICT && call.request instanceof Request.Append append) {
             int shard = tenant(append.tenant()).shards().shardOf(append.stream());
-            require(failure.version() != append.expectedVersion()
-                    && failure.version() >= history.version(append.tenant(), append.stream(),
-                            call.committedBefore(shard))
+            require(failure.version() >= history.version(append.tenant(), append.stream(), call.committedBefore(shard))
                     && failure.version() <= history.stream(append.tenant(), append.stream()).size(),
                     () -> call + " conflicts with version " + failure.version() + ", which was not current");
             world.reach(Landmark.VERSION_CONFLICT, call.boot);

@@ -85,7 +85,8 @@ public final class Words {
 
     public static String of(Reply reply) {
         return switch (reply) {
-            case Reply.Appended r -> (r.duplicate() ? "duplicate v" : "appended v") + r.version();
+            case Reply.Appended r ->
+                (r.duplicate() ? "duplicate v" : "appended " + r.written() + " to v") + r.version();
             case Reply.Page r -> r.events().size() + " events, head " + r.head();
             case Reply.FeedPage r -> r.events().size() + " events through " + r.through();
             case Reply.Failure r -> r.code() + " (" + r.message() + ")";
