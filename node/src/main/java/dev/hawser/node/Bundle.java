@@ -103,6 +103,11 @@ public record Bundle(Path folder) {
         return folder.resolve("first-boot");
     }
 
+    /** Whether the node has learned of its removal, so that it will not start. */
+    public boolean isRemoved(Hash cluster, int node) throws IOException {
+        return new KnownTrust(keys(), cluster).isRemoved(node);
+    }
+
     /** Reads the genesis, which must be that of {@code cluster}. */
     public Genesis genesis(Hash cluster) throws IOException {
         Genesis genesis;

@@ -7,9 +7,12 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
 import dev.hawser.directory.Topology;
 import dev.hawser.engine.Engine;
+import dev.hawser.node.keys.FloorInquiry;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.node.keys.RelayGuard;
 import dev.hawser.node.links.PeerLinks;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.transport.RefusedException;
@@ -18,14 +21,25 @@ import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a node's keys and trust in step with the directory, and serves the operations that give it new keys. */
+/**
+ * Keeps a node's keys and trust in step with the directory, and serves the operations that give it new keys. When the
+ * node is removed, it erases the keys and stops the node.
+ */
 final class KeyKeeper {
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+    /** A removed node may be the first to know, and passes the order on meanwhile. It already serves nothing. */
+    private static final long FAREWELL_MILLIS = 300;
 
+    final RelayGuard relays;
+
+    private final Node.Parts parts;
     private final int node;
     private final KeyRing keys;
     private final KnownTrust trust;
@@ -37,16 +51,28 @@ final class KeyKeeper {
     private final AtomicBoolean saveQueued = new AtomicBoolean();
     private @Nullable Topology seen;
 
-    KeyKeeper(int node, KeyRing keys, KnownTrust trust, Directory directory, PeerLinks links,
-            Engine engine, Executor files, Alarms alarms) {
-        this.node = node;
-        this.keys = keys;
-        this.trust = trust;
-        this.directory = directory;
+    KeyKeeper(Node.Parts parts, PeerLinks links, Engine engine) {
+        this.parts = parts;
         this.links = links;
         this.engine = engine;
-        this.files = files;
-        this.alarms = alarms;
+        node = parts.config().node();
+        keys = parts.keys();
+        trust = parts.trust();
+        directory = engine.directory();
+        files = parts.threads().keys();
+        alarms = parts.alarms();
+        relays = new RelayGuard(trust);
+    }
+
+    /** Starts asking the directory's members about this node's key, whenever it is out of touch. */
+    FloorInquiry inquireWhenOutOfTouch() {
+        return new FloorInquiry(node, directory, keys, trust, parts.threads().network().next(),
+                () -> links.linked().isEmpty() || !engine.isCurrent(),
+                floor -> learn(new KnownTrust.Facts(List.of(), 0, Map.of(node, floor))));
+    }
+
+    boolean isKeyRetired() {
+        return keys.current().rank() < trust.keyFloor(node);
     }
 
     void register(Operations operations) {
@@ -54,18 +80,50 @@ final class KeyKeeper {
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
     }
 
-    /** Retirements take effect here, at once; whatever needs the disk follows on another thread. */
     @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.
     synchronized void directoryChanged() {
         Topology topology = directory.topology();
-        boolean learned = topology != seen && trust.learn(KnownTrust.Facts.of(topology));
-        seen = topology;
+        if (topology != seen) {
+            seen = topology;
+            learn(KnownTrust.Facts.of(topology));
+        }
+        if (newlyIssued() != null) {
+            queueSave();
+        }
+    }
+
+    /** Retirements take effect here, at once; whatever needs the disk follows on another thread. */
+    private synchronized void learn(KnownTrust.Facts facts) {
+        boolean wasRemoved = trust.isRemoved(node);
+        boolean learned = trust.learn(facts);
+        engine.learnKeyFloor(trust.keyFloor(node));
         if (learned) {
             links.keysChanged();
+            relays.closeRetired();
+            queueSave();
         }
-        if ((learned || newlyIssued() != null) && saveQueued.compareAndSet(false, true)) {
+        if (trust.isRemoved(node) && !wasRemoved) {
+            files.execute(this::leave);
+        }
+    }
+
+    private void queueSave() {
+        if (saveQueued.compareAndSet(false, true)) {
             files.execute(this::save);
         }
+    }
+
+    /** The saved trust is what refuses a later start, and has the keys erased then if this is cut short. */
+    private void leave() {
+        save();
+        try {
+            keys.erase();
+            alarms.log("this node has been removed, and has erased its keys");
+        } catch (IOException e) {
+            alarms.raise("cannot erase this removed node's keys: " + e.getMessage());
+        }
+        var _ = parts.threads().pulses().schedule(() -> parts.died().accept(new NodeRemovedException(node)),
+                FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Repeats the warnings that still apply, and retries what a full disk made fail. */
@@ -82,7 +140,7 @@ final class KeyKeeper {
 
     private @Nullable IssuedKey newlyIssued() {
         IssuedKey issued = engine.issuedKey();
-        return issued != null && issued.rank() > keys.current().rank() ? issued : null;
+        return issued != null && issued.rank() > keys.current().rank() && !trust.isRemoved(node) ? issued : null;
     }
 
     private void save() {

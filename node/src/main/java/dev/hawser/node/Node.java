@@ -111,9 +111,10 @@ public final class Node implements AutoCloseable {
         ClientPort port = new ClientPort(shown -> new ClientDoor(engine().directory(), shown, this::dispatch),
                 config.memoryBytes() / 4, refusals());
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
-                MAX_CLIENT_CONNECTIONS, port::serve, refusals()));
+                MAX_CLIENT_CONNECTIONS, secured -> wiring.keeper.relays.admit(secured, port::serve), refusals()));
         onClose(new HttpServer(this));
         wiring.start();
+        onClose(wiring.keeper.inquireWhenOutOfTouch());
         Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
@@ -165,6 +166,11 @@ public final class Node implements AutoCloseable {
     /** The keys in use now. The same object is returned until they change. */
     public NodeKeys keys() {
         return parts.keys().current();
+    }
+
+    /** Whether the node knows that no other will take what it passes on. */
+    public boolean isKeyRetired() {
+        return wiring.keeper.isKeyRetired();
     }
 
     public NodeThreads threads() {

@@ -55,8 +55,7 @@ final class Wiring implements Platform, LinkHost {
             links.close();
             throw e;
         }
-        keeper = new KeyKeeper(config.node(), parts.keys(), parts.trust(), directory, links, engine,
-                threads.keys(), parts.alarms());
+        keeper = new KeyKeeper(parts, links, engine);
     }
 
     void start() {

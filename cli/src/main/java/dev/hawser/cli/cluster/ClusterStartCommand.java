@@ -1,6 +1,7 @@
 package dev.hawser.cli.cluster;
 
 import dev.hawser.cli.HawserCommand;
+import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ public final class ClusterStartCommand extends HawserCommand {
     @Override
     protected void run() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(dir);
+        for (int id : ids) {
+            if (cluster.isRemoved(id)) {
+                throw new NodeRemovedException(id);
+            }
+        }
         List<Integer> running = cluster.running();
         cluster.start(ids, terminal()::progress);
         print(Map.of("started", ids.stream().filter(id -> !running.contains(id)).toList()),

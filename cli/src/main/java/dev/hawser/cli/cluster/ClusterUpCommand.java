@@ -65,10 +65,11 @@ public final class ClusterUpCommand extends HawserCommand {
         Map<String, Object> result = cluster.folder.index();
         int shardCount = cluster.genesis().shardCount();
         result.putAll(Map.of("shards", shardCount, "profile", cluster.adminProfile().toString()));
+        List<Integer> up = cluster.running();
         print(result, String.format(Locale.ROOT, """
                 %d nodes and %d shards are up (%.1f s). Node %d serves %s. To use them:
-                  export HAWSER_PROFILE=%s""", cluster.nodes().size(), shardCount, (System.nanoTime() - start) / 1e9,
-                cluster.ids().getFirst(), cluster.nodes().getFirst().http(), shellWord(cluster.adminProfile())));
+                  export HAWSER_PROFILE=%s""", up.size(), shardCount, (System.nanoTime() - start) / 1e9,
+                up.getFirst(), cluster.node(up.getFirst()).http(), shellWord(cluster.adminProfile())));
     }
 
     private LocalCluster create() throws IOException {

@@ -9,6 +9,7 @@ import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.NodeConfig;
+import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -103,6 +104,12 @@ public final class LocalCluster implements AutoCloseable {
         return PidFile.isHeld(node(id).pidFile());
     }
 
+    /** Whether the node has learned of its removal, and so will never run again. */
+    public boolean isRemoved(int id) throws IOException {
+        NodeConfig config = NodeConfig.load(node(id).config());
+        return config.bundle().isRemoved(config.cluster(), id);
+    }
+
     public List<Integer> running() throws IOException {
         List<Integer> ids = new ArrayList<>();
         for (LocalNode node : nodes()) {
@@ -115,10 +122,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a node, and any stopped ones that share its process. Returns once it listens; it may still be behind. */
     public void start(int id) throws IOException, InterruptedException {
+        if (isRemoved(id)) {
+            throw new NodeRemovedException(id);
+        }
         int group = folder.groupOf(node(id));
         List<LocalNode> stopped = new ArrayList<>();
         for (LocalNode node : nodes()) {
-            if (folder.groupOf(node) == group && !PidFile.isHeld(node.pidFile())) {
+            if (folder.groupOf(node) == group && !PidFile.isHeld(node.pidFile()) && !isRemoved(node.id())) {
                 stopped.add(node);
             }
         }
@@ -129,11 +139,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts these nodes a few at a time, so that starting JVMs do not starve the running ones into elections. */
+    /** Starts those that are not removed, a few at a time, so that starting JVMs do not starve the running ones. */
     public void start(Collection<Integer> ids, Consumer<String> progress) throws IOException, InterruptedException {
         Map<Integer, Integer> firstOfGroup = new TreeMap<>();
         for (int id : ids) {
-            if (!isRunning(id)) {
+            if (!isRunning(id) && !isRemoved(id)) {
                 firstOfGroup.putIfAbsent(folder.groupOf(node(id)), id);
             }
         }
@@ -162,7 +172,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private void requireAlive(int id) {
         try {
-            if (!isRunning(id)) {
+            if (!isRunning(id) && !isRemoved(id)) {
                 Path log = node(Collections.min(folder.withProcessMates(List.of(id)))).log();
                 throw CliException.failed(
                         "node " + id + " has stopped: " + NodeProcess.lastError(log, 0) + " (see " + log + ")");

@@ -6,6 +6,7 @@ import dev.hawser.cli.Json;
 import dev.hawser.node.Node;
 import dev.hawser.node.NodeConfig;
 import dev.hawser.node.NodeThreads;
+import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +44,16 @@ public final class NodeRunCommand extends HawserCommand {
             start(configs.get(i), threads);
             pidFiles.get(i).markListening();
         }
-        CompletableFuture.anyOf(nodes.stream().map(Node::stopped).toArray(CompletableFuture<?>[]::new)).join();
+        awaitEnd();
+    }
+
+    /** One node's end is the process's, except that a node's removal leaves the others running. */
+    private void awaitEnd() {
+        List<CompletableFuture<Void>> ends = nodes.stream().map(Node::stopped).toList();
+        CompletableFuture<Void> all = CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.anyOf(ends.stream()
+                .map(end -> end.exceptionallyCompose(why -> why.getCause() instanceof NodeRemovedException ? all : end))
+                .toArray(CompletableFuture<?>[]::new)).join();
     }
 
     private synchronized void start(NodeConfig config, NodeThreads threads) throws IOException {

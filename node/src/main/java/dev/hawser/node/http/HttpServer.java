@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -85,7 +86,13 @@ public final class HttpServer implements AutoCloseable {
 
     static HttpApi assemble(Node node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
-        Forwarder forwarder = new Forwarder(node::handle, client::send);
+        Forwarder forwarder = new Forwarder(node::handle, (request, reply) -> {
+            if (node.isKeyRetired()) {
+                reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node's key is retired; call another node"));
+            } else {
+                client.send(request, reply);
+            }
+        });
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads().offload(true));
         HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));

@@ -29,13 +29,19 @@ public final class KeyRing {
     private final int node;
     private final KnownTrust trust;
     private SecretKeys secrets;
+    private boolean erased;
     private volatile NodeKeys current;
 
+    /** Throws {@link NodeRemovedException} for a removed node, having finished erasing its keys. */
     public KeyRing(Path folder, Hash cluster, int node, KnownTrust trust) throws IOException {
         this.folder = folder;
         this.cluster = cluster;
         this.node = node;
         this.trust = trust;
+        if (trust.isRemoved(node)) {
+            erase();
+            throw new NodeRemovedException(node);
+        }
         SettingsFile file = read(CURRENT);
         secrets = secrets(file);
         IssuedKey issued = file.required("issued", value -> IssuedKey.decode(SettingsFile.decode(value)));
@@ -67,6 +73,7 @@ public final class KeyRing {
 
     /** The keys that this node will use next. They are on disk before this returns, and stay the same until issued. */
     public synchronized PublicKeys next() throws IOException {
+        requireNotErased();
         SecretKeys next = storedNext();
         if (next == null) {
             next = SecretKeys.generate();
@@ -81,6 +88,7 @@ public final class KeyRing {
      * @throws RefusedException if they are not this node's, or no authority that it trusts issued them
      */
     public synchronized boolean adopt(IssuedKey issued) throws IOException, RefusedException {
+        requireNotErased();
         Identity identity = trust.peers().check(Der.chain(issued.certificates()));
         if (identity.node() != node || issued.enrolment().node() != node || identity.rank() != issued.rank()) {
             throw new RefusedException(Refusal.WRONG_NODE, "the keys were not issued to node " + node);
@@ -103,6 +111,19 @@ public final class KeyRing {
             PrivateFiles.delete(folder.resolve(NEXT));
         }
         return true;
+    }
+
+    /** Deletes the private keys from the bundle, for good. */
+    public synchronized void erase() throws IOException {
+        erased = true;
+        PrivateFiles.delete(folder.resolve(NEXT));
+        PrivateFiles.delete(folder.resolve(CURRENT));
+    }
+
+    private void requireNotErased() throws NodeRemovedException {
+        if (erased) {
+            throw new NodeRemovedException(node);
+        }
     }
 
     private @Nullable SecretKeys storedNext() throws IOException {

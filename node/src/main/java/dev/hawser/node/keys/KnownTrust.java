@@ -90,6 +90,10 @@ public final class KnownTrust {
         return Math.max(known.floors().getOrDefault(node, 0L), KeyRank.of(known.authorityFloor(), 0));
     }
 
+    public boolean isRemoved(int node) {
+        return keyFloor(node) == KeyRank.NONE_VALID;
+    }
+
     /** Takes effect at once, and returns whether anything was new. Follow it with {@link #persist}. */
     public synchronized boolean learn(Facts learned) {
         Facts before = facts;

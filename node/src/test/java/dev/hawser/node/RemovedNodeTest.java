@@ -1,0 +1,134 @@
+package dev.hawser.node;
+
+import static dev.hawser.node.Await.until;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.Change;
+import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.transport.Addresses;
+import dev.hawser.transport.NodeConnection;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an honest node does once it is removed or its keys are revoked, and how the others treat its key. */
+class RemovedNodeTest {
+    @TempDir
+    Path folder;
+
+    /** A connection to node 1's client port under another node's certificate. */
+    private static final class Relay implements NodeConnection.Listener {
+        final Map<Long, Reply> replies = new ConcurrentHashMap<>();
+        final CompletableFuture<Void> closed = new CompletableFuture<>();
+        final NodeConnection connection;
+
+        Relay(TestCluster cluster, NodeKeys keys) {
+            Node first = cluster.node(1);
+            connection = NodeConnection.open(first.threads().network().next(), keys.dialPeer(),
+                    first.config().listenClient(), 1, _ -> 0, 10_000, this).join();
+        }
+
+        @Override
+        public void replied(long id, Reply reply) {
+            replies.put(id, reply);
+        }
+
+        @Override
+        public void closed(Throwable cause) {
+            closed.complete(null);
+        }
+    }
+
+    private static void assertLeaves(TestCluster cluster, int id) throws IOException {
+        Node node = cluster.node(id);
+        assertInstanceOf(NodeRemovedException.class,
+                assertThrows(ExecutionException.class, () -> node.stopped().get(60, TimeUnit.SECONDS)).getCause());
+        for (String address : List.of(node.config().listenClient(), node.config().listenHttp())) {
+            until(address + " closes", () -> refusesConnections(address));
+        }
+        try (Stream<Path> files = Files.list(node.config().bundle().keys())) {
+            assertEquals(List.of("trust"), files.map(file -> file.getFileName().toString()).toList());
+        }
+        cluster.stopNode(id);
+        assertTrue(assertThrows(NodeRemovedException.class, () -> cluster.startNode(id)).getMessage()
+                .contains("node " + id + " has been removed"));
+    }
+
+    private static boolean refusesConnections(String address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(Addresses.resolve(address));
+            return false;
+        } catch (IOException e) {
+            return e instanceof ConnectException;
+        }
+    }
+
+    @Test
+    void aRemovedNodeLeavesWhetherItWasRunningOrDownAndNobodyTakesWhatItRelays() throws Exception {
+        try (TestCluster cluster = TestCluster.start(folder, 7, 1)) {
+            NodeKeys keys = cluster.node(7).keys();
+            Request request = new Request.Locate(cluster.founded().admin().key(), "nobody");
+            Relay open = new Relay(cluster, keys);
+            open.connection.send(1, request);
+            until("a member's request is answered", () -> open.replies.containsKey(1L));
+
+            cluster.order(Change.RemoveNode.byForce(7));
+            open.closed.get(60, TimeUnit.SECONDS);
+            assertLeaves(cluster, 7);
+            Relay late = new Relay(cluster, keys);
+            late.connection.send(1, request);
+            late.closed.get(60, TimeUnit.SECONDS);
+            assertFalse(late.replies.containsKey(1L));
+
+            cluster.awaitWritable();
+            cluster.stopNode(6);
+            cluster.order(Change.RemoveNode.byForce(6));
+            until("all know", () -> cluster.nodes().stream()
+                    .allMatch(node -> node.engine().directory().topology().node(6).removed()));
+            cluster.startNode(6);
+            assertLeaves(cluster, 6);
+        }
+    }
+
+    @Test
+    void aNodeWhoseKeysWereRevokedWhileItWasDownKeepsThemAndServesNothing() throws Exception {
+        try (TestCluster cluster = TestCluster.start(folder, 3, 1)) {
+            cluster.createTenant("acme", 1);
+            cluster.stopNode(3);
+            cluster.order(new Change.RetireKeys(3, KeyRank.of(0, 2)));
+            until("all know", () -> cluster.nodes().stream()
+                    .allMatch(node -> node.engine().directory().keyFloor(3) == KeyRank.of(0, 2)));
+            Node node = cluster.startNode(3);
+            until("it learns", node::isKeyRetired);
+
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            node.handle(new Request.Locate(cluster.founded().admin().key(), "acme"), reply::complete);
+            assertEquals(ErrorCode.UNAVAILABLE, assertInstanceOf(Reply.Failure.class, reply.get()).code());
+            assertFalse(node.stopped().isDone());
+            assertTrue(Files.exists(node.config().bundle().keys().resolve("current.key")));
+
+            cluster.order(Change.RemoveNode.byForce(3));
+            assertLeaves(cluster, 3);
+        }
+    }
+}
