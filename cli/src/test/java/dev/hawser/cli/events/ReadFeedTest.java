@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +145,66 @@ class ReadFeedTest {
                 "--profile", scratch.cluster().adminProfile().toString()));
         assertEquals(0, err.size());
         assertEquals(1, hawser(0, "read", "piped", "--position", "p").lines().count());
+    }
+
+    @Test
+    void aPositionCountsOnlyWhatThePipesReaderTook() throws Exception {
+        hawser(0, "tenant", "create", "headed");
+        client.append("headed", "s", IntStream.rangeClosed(1, 600).mapToObj(i -> Events.json("", i + "\n")).toList());
+        assertEquals("1\n", pipedInto("head", "-1"));
+        assertEquals("2\n", hawser(0, "read", "headed", "--raw", "--position", "p", "--limit", "1"));
+        // By then events go down the pipe in bulk, and those that head drops must come again.
+        assertTrue(pipedInto("head", "-300").endsWith("\n302\n"));
+        String rest = pipedInto("cat");
+        assertTrue(rest.contains("303\n") && rest.endsWith("600\n") && !rest.contains("100\n"), rest);
+        assertEquals("", hawser(0, "read", "headed", "--position", "p"));
+    }
+
+    private static String pipedInto(String... reader) throws IOException, InterruptedException {
+        List<Process> pipeline = ProcessBuilder.startPipeline(List.of(
+                new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
+                        System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED",
+                        Main.class.getName(), "read", "headed", "--raw", "--position", "p", "--timeout", "60",
+                        "--profile", scratch.cluster().adminProfile().toString())
+                        .redirectError(ProcessBuilder.Redirect.DISCARD),
+                new ProcessBuilder(reader)));
+        byte[] printed = pipeline.getLast().getInputStream().readAllBytes();
+        pipeline.getFirst().waitFor();
+        return new String(printed, StandardCharsets.UTF_8);
+    }
+
+    @Test
+    void aReaderThatWakesAfterAnotherHasGoneOnLeavesThePosition() {
+        hawser(0, "tenant", "create", "paused");
+        client.append("paused", "s", List.of(event(1), event(2), event(3)));
+        OutputStream overtaken = new OutputStream() {
+            @Override
+            public void write(int next) {
+                assertEquals("123", hawser(0, "read", "paused", "--raw", "--position", "p"));
+            }
+        };
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        assertEquals(1, Main.run(InputStream.nullInputStream(), overtaken, err, "read", "paused", "--raw", "--limit",
+                "1", "--position", "p", "--profile", scratch.cluster().adminProfile().toString()));
+        assertTrue(err.toString(StandardCharsets.UTF_8).contains("another reader"));
+        assertEquals("", hawser(0, "read", "paused", "--position", "p"));
+    }
+
+    @Test
+    void readsEndWhereTheyShouldAndNamesFitAUrl() throws IOException {
+        hawser(0, "tenant", "create", "edges");
+        client.append("edges", "s", List.of(event(1), event(2)));
+        assertEquals("", hawser(0, "read", "edges", "s", "--backward", "--from", "0"));
+        assertEquals("21", hawser(0, "read", "edges", "s", "--backward", "--raw"));
+        assertTrue(hawser(2, "tenant", "create", "..").contains("URL"));
+        assertTrue(hawser(1, "append", "edges", "..", "--format", "binary").contains("URL"));
+
+        Cursor cursor = Cursor.decode(Json.MAPPER.readTree(hawser(0, "read", "edges", "--json")).get("cursor").asText(),
+                new Cursor.Feed(client.cluster(), "edges", null));
+        Anchor seen = cursor.place(0).seen();
+        cursor.moveTo(Cursor.Place.after(0, new Anchor(seen.index(), seen.fingerprint() == 1 ? 2 : 1)));
+        assertTrue(hawser(1, "read", "edges", "--cursor", cursor.text()).contains("older copy"));
+        assertTrue(hawser(1, "read", "edges", "--follow", "--cursor", cursor.text()).contains("older copy"));
     }
 
     @Test

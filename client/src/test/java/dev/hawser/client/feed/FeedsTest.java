@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
@@ -200,6 +202,56 @@ class FeedsTest {
             char other = cursor.charAt(i) == 'A' ? 'B' : 'A';
             assertBadToken(shards.feeds("c"), ACME, cursor.substring(0, i) + other + cursor.substring(i + 1));
         }
+    }
+
+    @Test
+    void aCursorInsideAnAppendIsBoundToThatAppend() {
+        FakeShards shards = new FakeShards(1);
+        shards.append("acme", "a", 1);
+        shards.append("acme", "a", 3);
+        FeedBatch page = shards.feeds("c").page(ACME, null, 10);
+        shards.restore(0, 1);
+        List<StoredEvent> others = shards.append("acme", "a", 3);
+        assertBadToken(shards.feeds("c"), ACME, page.cursorAfter(1));
+        assertEquals(others, shards.feeds("c").page(ACME, page.cursorAfter(0), 10).events());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void aFollowerDoesNotBeginIfAnyShardHasAnotherHistory(int width) {
+        FakeShards shards = new FakeShards(width);
+        int last = shards.range.shards().get(width - 1);
+        shards.append("acme", shards.streamOn(last), 1);
+        String cursor = shards.feeds("c").page(ACME, null, 10).cursor();
+        shards.restore(last, 0);
+        assertBadToken(shards.feeds("c"), ACME, cursor);
+        assertEquals(ErrorCode.BAD_TOKEN,
+                assertThrows(HawserException.class, () -> shards.feeds("c").follow(ACME, cursor)).code());
+    }
+
+    @Test
+    void aCursorOfTheFirstFormatResumesAndIsBoundFromThenOn() {
+        FakeShards shards = new FakeShards(1);
+        shards.append("acme", "a", 1);
+        List<StoredEvent> pair = shards.append("acme", "a", 2);
+        Feeds feeds = shards.feeds("c");
+        assertEquals(pair.subList(1, 2), feeds.page(ACME, "AQADAXEkE6-jomDYbg", 10).events());
+        FeedScope stream = FeedScope.ofStream("acme", "a");
+        String atTheEnd = "AQAE_BNwUfisAB95";
+        FeedBatch page = feeds.page(stream, atTheEnd, 10);
+        assertEquals(List.of(), page.events());
+        assertBadToken(feeds, FeedScope.ofStream("acme", "b"), atTheEnd);
+
+        shards.restore(0, 1);
+        shards.append("acme", "a", 2);
+        assertBadToken(feeds, stream, page.cursor());
+    }
+
+    @Test
+    void aCursorOverFourThousandLongShardsFitsInAnHttpHeader() {
+        Cursor cursor = Cursor.start(new Cursor.Feed("c", null, null), 4096);
+        IntStream.range(0, 4096).forEach(slot -> cursor.moveTo(Cursor.Place.after(slot, new Anchor(8L << 30, -1))));
+        assertTrue(cursor.text().length() < 56 << 10);
     }
 
     private static void assertBadToken(Feeds feeds, FeedScope scope, String cursor) {

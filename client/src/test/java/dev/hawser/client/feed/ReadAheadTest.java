@@ -3,6 +3,7 @@ package dev.hawser.client.feed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -92,6 +93,26 @@ class ReadAheadTest {
             ask(ahead, "key" + reader, 0, 20);
             ask(ahead, "key" + reader, 10, 20);
         }
+    }
+
+    @Test
+    void aGuessServesOnlyAReaderOfTheSameHistory() {
+        Reply refusal = Reply.Failure.of(ErrorCode.BAD_TOKEN, "another history");
+        List<Long> asked = new ArrayList<>();
+        Feeds.Sender ahead = new ReadAhead(8 << 20).over(request -> {
+            Request.Feed feed = (Request.Feed) request;
+            asked.add(feed.after());
+            Anchor start = new Anchor(feed.after(), 7);
+            return CompletableFuture.completedFuture(feed.seen().matches(start)
+                    ? new Reply.FeedPage(page(feed.after(), feed.after() + 10, true).events(), feed.after() + 10, true,
+                            List.of(start))
+                    : refusal);
+        });
+        for (long after = 0; after <= 20; after += 10) {
+            ahead.send(new Request.Feed("key", "t", null, 0, after, 20, 0, new Anchor(after, 7))).join();
+        }
+        assertEquals(List.of(0L, 10L, 20L, 30L), asked);
+        assertEquals(refusal, ahead.send(new Request.Feed("key", "t", null, 0, 30, 20, 0, new Anchor(30, 8))).join());
     }
 
     private static Reply.FeedPage ask(Feeds.Sender sender, String key, long after, int limit) {
