@@ -1,6 +1,7 @@
 package dev.hawser.engine;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
@@ -63,11 +64,39 @@ final class Appends {
             PendingAppend newest = set.proposals.newest(append.draft.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedByDraft() == version) {
-                propose(append, version + 1);
+                admit(append, newest, version);
             } else {
                 conflict(append, newest);
             }
         }
+    }
+
+    /** Applies the rules that depend on what the stream holds. */
+    private void admit(PendingAppend append, @Nullable PendingAppend newest, long version) {
+        String problem = version == 0 ? Limits.newStreamProblem(append.draft.stream()) : null;
+        if (problem != null) {
+            append.refuse(ErrorCode.BAD_REQUEST, problem);
+        } else if (!PositionSaves.isSave(append.draft) || append.checkedAgainst == version) {
+            propose(append, version + 1);
+        } else if (newest != null) {
+            retryAfter(newest, append);
+        } else {
+            loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> checkSave(append, version)));
+        }
+    }
+
+    /** Returns the refusal, or null if the save goes back to the loop. */
+    private @Nullable Reply checkSave(PendingAppend save, long version) {
+        Reply refusal = PositionSaves.refusal(loop, shard.id, save, version);
+        if (refusal == null) {
+            save.checkedAgainst = version;
+            loop.post(() -> submit(save));
+        } else if (!save.provedFresh) {
+            loop.post(() -> retryWhenFresh(save));
+        } else {
+            return refusal;
+        }
+        return null;
     }
 
     private long committedVersion(PendingAppend append) {
@@ -158,11 +187,15 @@ final class Appends {
         } else if (append.provedFresh) {
             append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT, whyNot(append, version), 0, version));
         } else {
-            shard.awaitFresh(append.deadline, () -> {
-                append.provedFresh = true;
-                submit(append);
-            }, () -> append.answer(shard.refusal()));
+            retryWhenFresh(append);
         }
+    }
+
+    private void retryWhenFresh(PendingAppend append) {
+        shard.awaitFresh(append.deadline, () -> {
+            append.provedFresh = true;
+            submit(append);
+        }, () -> append.answer(shard.refusal()));
     }
 
     private static String whyNot(PendingAppend append, long version) {

@@ -23,6 +23,8 @@ final class PendingAppend extends Pending {
     boolean provedFresh;
     @Nullable
     Precedents precedents;
+    /** For the save of a position: the version that it may follow, or -1. */
+    long checkedAgainst = -1;
     long lastVersion;
     long proposedAt;
     @Nullable

@@ -3,6 +3,7 @@ package dev.hawser.sim.act;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -11,6 +12,7 @@ import dev.hawser.api.ShardRange;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -178,11 +180,20 @@ public final class Clients {
 
     private Request.Feed feed(Account account) {
         int shard = dice.pick(range(account.tenant).shards());
-        long after = Math.max(0, world.history.log(shard).size() - dice.among(0, 1, 4, 1000));
+        List<History.Fact> log = world.history.log(shard);
+        int after = Math.max(0, log.size() - dice.among(0, 1, 4, 1000));
+        Anchor seen = after == 0 ? Anchor.START : log.get(after - 1).entry.position().anchor();
+        // Some cursors have no fingerprint, and some come from a history that differs or is longer.
+        seen = switch (dice.nextInt(8)) {
+            case 0 -> new Anchor(after, Anchor.UNKNOWN);
+            case 1 -> new Anchor(after + 1, seen.fingerprint());
+            case 2 -> new Anchor(log.size() + dice.among(1, 1000), Anchor.UNKNOWN);
+            default -> seen;
+        };
         boolean everyone = dice.oneIn(4);
         return new Request.Feed(everyone ? world.keys.adminKey() : account.key, everyone ? null : account.tenant,
-                !everyone && dice.oneIn(4) ? dice.pick(STREAMS) : null, shard, after, dice.among(0, 2, 100),
-                dice.among(0, 0, 300));
+                !everyone && dice.oneIn(4) ? dice.pick(STREAMS) : null, shard, seen.index(),
+                dice.among(0, 2, 100), dice.among(0, 0, 1, 300), seen);
     }
 
     private Request intrude(Account account, String stream) {

@@ -1,5 +1,6 @@
 package dev.hawser.sim.check;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -14,6 +15,7 @@ import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** P4: every answer about a stream is the committed log, no older than the token or, without one, than the request. */
 final class ReadYourWrites extends Check {
@@ -65,6 +67,14 @@ final class ReadYourWrites extends Check {
 
     private void checkFeed(Call call, Request.Feed feed, Reply.FeedPage page) {
         List<History.Fact> log = history.log(feed.shard());
+        require(holds(feed.shard(), feed.seen(), log.size()), () -> call + " resumes a cursor of another history");
+        for (Anchor anchor : page.anchors()) {
+            require(anchor.index() == 0 || anchor.equals(log.get((int) anchor.index() - 1).entry.position().anchor()),
+                    () -> call + " gives " + anchor + ", which is not of this history");
+        }
+        require(LongStream.concat(LongStream.of(page.through()), page.events().stream().mapToLong(StoredEvent::index))
+                .allMatch(index -> index == 0 || page.anchorAt(index).fingerprint() != Anchor.UNKNOWN),
+                () -> call + " gives a cursor that is bound to no history");
         require(page.through() >= feed.after() && page.through() <= Math.max(log.size(), feed.after()),
                 () -> call + " goes through " + page.through());
         require(feed.waitMillis() > 0 || page.more() || page.through() >= call.committedBefore(feed.shard()),
@@ -82,6 +92,12 @@ final class ReadYourWrites extends Check {
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
     }
 
+    /** Whether the shard's log, up to an index, holds the entry. */
+    private boolean holds(int shard, Anchor seen, long through) {
+        return seen.index() <= through && (seen.fingerprint() == Anchor.UNKNOWN
+                || seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
+    }
+
     private void checkRefusal(Call call, Reply.Failure failure) {
         if (failure.code() == ErrorCode.VERSION_CONFLICT && call.request instanceof Request.Append append) {
             int shard = tenant(append.tenant()).shards().shardOf(append.stream());
@@ -94,7 +110,9 @@ final class ReadYourWrites extends Check {
             require(named == null || !named.entry.body().owner().equals(tenant(read.tenant()).id()),
                     () -> call + " has a good token refused");
         } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Feed feed) {
-            require(feed.after() > call.committedBefore(feed.shard()), () -> call + " has a good cursor refused");
+            require(!holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard())),
+                    () -> call + " has a good cursor refused");
+            world.reach(Landmark.OTHER_HISTORY_REFUSED, call.boot);
         }
     }
 }
