@@ -138,6 +138,7 @@ paths:
     put:
       operationId: savePosition
       summary: Save a cursor under a name.
+      description: Takes only a cursor of the position's own feed. Only a save with expected_version can move it back.
       parameters:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/name'
@@ -211,7 +212,7 @@ components:
     tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
-    from: {name: from, in: query, description: The first version to return., schema: {$ref: '#/components/schemas/Version'}}
+    from: {name: from, in: query, description: The first version to return. Backward from 0 is an empty page., schema: {$ref: '#/components/schemas/Version'}}
     limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
     direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
     token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}

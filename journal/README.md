@@ -14,6 +14,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Getting data out in bulk](bulk-reads.md)
 - [Reading ahead for every reader](reading-ahead.md)
 - [Client routing and retries](client-routing-and-retries.md)
+- [Cursors that know their history, and positions that only move on](cursors-and-positions.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
 - [Elections under overload](election-storms.md)
 - [Timing every feature, and what HTTP costs](features.md)
