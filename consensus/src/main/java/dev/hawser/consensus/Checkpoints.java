@@ -13,15 +13,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a majority's seals on a commit when one is needed, and gives this replica's seal to others who gather. */
 final class Checkpoints {
     private static final int MAX_DEFERRED = 64;
 
-    private record Gathering(Claim claim, long startedAt, Map<Integer, Seal> seals,
+    /** {@code awaited} are the members whose seals are wanted even after a majority has signed. */
+    private record Gathering(Claim claim, long startedAt, Map<Integer, Seal> seals, Set<Integer> awaited,
             Consumer<@Nullable Checkpoint> then) {}
 
     private record Ask(int from, Claim claim) {}
@@ -37,10 +42,26 @@ final class Checkpoints {
     }
 
     void gather(Position position, Consumer<@Nullable Checkpoint> then) {
+        begin(position, _ -> false, then);
+    }
+
+    /** Also waits for every healthy member's seal, until the result is run. */
+    Runnable gatherFromAll(Position position, Consumer<@Nullable Checkpoint> then) {
+        Host host = replica.host;
+        Gathering gathering = begin(position, node -> node == host.self() || host.peers().healthy(node), then);
+        return () -> {
+            gathering.awaited.clear();
+            finishIfSigned(gathering);
+        };
+    }
+
+    private Gathering begin(Position position, Predicate<Integer> awaited, Consumer<@Nullable Checkpoint> then) {
         Claim claim = new Claim(replica.shard, position, replica.chain.committedRoster().generation());
-        Gathering gathering = new Gathering(claim, replica.host.now(), new TreeMap<>(), then);
+        Gathering gathering = new Gathering(claim, replica.host.now(), new TreeMap<>(),
+                voters(claim).stream().filter(awaited).collect(Collectors.toCollection(TreeSet::new)), then);
         gatherings.add(gathering);
         ask(gathering);
+        return gathering;
     }
 
     private void ask(Gathering gathering) {
@@ -117,13 +138,17 @@ final class Checkpoints {
         for (Gathering gathering : List.copyOf(gatherings)) {
             if (gathering.claim.equals(claim)) {
                 gathering.seals.put(seal.node(), seal);
-                if (gathering.seals.size() >= Shards.majority(voters.size())) {
-                    gatherings.remove(gathering);
-                    gathering.then.accept(new Checkpoint(claim, List.copyOf(gathering.seals.values())));
-                }
+                finishIfSigned(gathering);
             }
         }
         return null;
+    }
+
+    private void finishIfSigned(Gathering gathering) {
+        if (gathering.seals.size() >= Shards.majority(voters(gathering.claim).size())
+                && gathering.seals.keySet().containsAll(gathering.awaited) && gatherings.remove(gathering)) {
+            gathering.then.accept(new Checkpoint(gathering.claim, List.copyOf(gathering.seals.values())));
+        }
     }
 
     private List<Integer> voters(Claim claim) {

@@ -320,6 +320,11 @@ public final class Replica {
         checkpoints().gather(position, then);
     }
 
+    /** The same, but with the seal of every healthy member. Running the result makes a majority enough. */
+    public Runnable checkpointByAll(Position position, Consumer<@Nullable Checkpoint> then) {
+        return checkpoints().gatherFromAll(position, then);
+    }
+
     void distrust(Seal seal) {
         distrusted = new Peer(seal.node(), seal.signer().rank());
     }

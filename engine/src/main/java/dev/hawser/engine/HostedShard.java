@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -210,26 +211,43 @@ final class HostedShard implements Observer {
                 otherLeader(), 0);
     }
 
+    /** Waits briefly for seals beyond a majority, so that a proof outlives the retirement of a minority's keys. */
     void checkpoint(long index, CompletableFuture<Checkpoint> result) {
-        Runnable refuse = () -> result.completeExceptionally(new RefusedException(refusal()));
-        Runnable gather = () -> {
+        onceCommitted(index, result, position -> {
+            Runnable enough = replica.checkpointByAll(position, checkpoint -> loop.later(
+                    checkpoint == null ? () -> refuse(result) : () -> result.complete(checkpoint)));
+            set.waits.until(loop.now() + set.host.timing().retry() / 2, enough, enough);
+        });
+    }
+
+    void freshCommit(CompletableFuture<Position> result) {
+        onceCommitted(0, result, result::complete);
+    }
+
+    /** Gives the position of an index, or with 0 that of a commit as new as this call; or else fails the result. */
+    private void onceCommitted(long index, CompletableFuture<?> result, Consumer<Position> then) {
+        Runnable refuse = () -> refuse(result);
+        Runnable give = () -> {
             Position position = dropped ? null : replica.chain().position(index == 0 ? committed : index);
             if (position == null) {
                 refuse.run();
-                return;
+            } else {
+                then.accept(position);
             }
-            replica.checkpoint(position, checkpoint -> loop.later(
-                    checkpoint == null ? refuse : () -> result.complete(checkpoint)));
         };
         long deadline = loop.now() + set.host.timing().patience();
         if (!answering) {
             refuse.run();
         } else if (index == 0) {
-            awaitFresh(deadline, gather, refuse);
+            awaitFresh(deadline, give, refuse);
         } else if (index > committed) {
-            awaitCommit(index, deadline, gather, refuse);
+            awaitCommit(index, deadline, give, refuse);
         } else {
-            gather.run();
+            give.run();
         }
+    }
+
+    private void refuse(CompletableFuture<?> result) {
+        result.completeExceptionally(new RefusedException(refusal()));
     }
 }
