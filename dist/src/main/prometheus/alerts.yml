@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach {{ $value }} of its peers."
           description: "Check those nodes and the network between them."
+      - alert: HawserClientPortUnreachable
+        expr: hawser_client_port_reachable == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The client port of {{ $labels.instance }} does not answer at its address in the directory."
+          description: "Check `listen-client` in node.conf, and any firewall."
       - alert: HawserDiskFailedOrFull
         expr: hawser_disk_healthy == 0
         for: 1m

@@ -167,9 +167,10 @@ final class Feeder {
         return matched >= chain.reign().index() && matched + NEAR_ENTRIES >= chain.committedIndex();
     }
 
-    /** Healthy, sure and near: fit to lead, or to be counted on in a new majority. */
+    /** Healthy, sure, near and no shorter of space than the rest: fit to lead, or to be counted on in a new majority. */
     boolean isFit() {
         return voice != null && voice.standing() == Standing.SURE && chain.roster().seats(node, voice.nonce())
-                && isNear() && host.peers().healthy(node);
+                && isNear() && host.peers().healthy(node)
+                && (DiskSpace.hasRoom(replica, node) || DiskSpace.isExhausted(replica));
     }
 }

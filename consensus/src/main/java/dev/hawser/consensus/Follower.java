@@ -83,7 +83,7 @@ final class Follower implements Role {
 
     /** A swamped node leaves for later what the other members can commit without it. */
     private boolean takesEntries() {
-        return host.canAppend() && !(host.isSwamped()
+        return DiskSpace.takesEntries(replica) && !(host.isSwamped()
                 && replica.quorum().isMajority(node -> node != host.self() && host.peers().keepsUp(node)));
     }
 

@@ -47,6 +47,9 @@ public interface Host {
     /** Whether there is disk space for entries. */
     boolean canAppend();
 
+    /** Whether a full disk could take more entries, and still leave the room that the directory and elections need. */
+    boolean hasSpareRoom();
+
     /** Whether writes are piling up here, so that the shards which this node leads would soon stall. */
     boolean isSwamped();
 

@@ -8,10 +8,19 @@ public interface Peers {
     /** Reachable, with a working disk and event loop. */
     boolean healthy(int node);
 
-    /** Healthy, and not so much slower than its peers that another node would lead better. */
+    /** Whether the node says that its disk is full. See {@link DiskSpace}. */
+    boolean diskFull(int node);
+
+    /** Healthy, with room on its disk, and clients can reach it and get answers. */
+    boolean serving(int node);
+
+    /** Whether this node has yet to find out if the other's client port answers. */
+    boolean probePending(int node);
+
+    /** Serving, and not so much slower than its peers that another node would lead better. */
     boolean prompt(int node);
 
-    /** Healthy, with no work queueing. */
+    /** Healthy, with room on its disk and no work queueing. */
     boolean keepsUp(int node);
 
     /** Whether the node's loop keeps to its timers, or at least as well as this one's. */

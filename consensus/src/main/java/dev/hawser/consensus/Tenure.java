@@ -52,12 +52,13 @@ final class Tenure {
     }
 
     /**
-     * Leadership returns to the preferred member when that one is fit, and leaves one that is slow or moving out.
+     * Leadership returns to the preferred member when that one is fit, and leaves one that is slow, moving out or
+     * unable to serve. A leader with nobody better to go to stays.
      *
      * @param successor the member that a hand-over is already waiting for, or 0
      */
     void considerHandOver(int successor) {
-        boolean slow = isOutdone(host.peers()::prompt);
+        boolean slow = isOutdone(host.peers()::prompt) || cannotServe();
         if (successor == 0) {
             int chosen = chooseSuccessor(slow);
             if (chosen != 0 && host.mayStartChore()) {
@@ -71,6 +72,12 @@ final class Tenure {
                 leader.giveUpHandOver();
             }
         }
+    }
+
+    /** Without disk space on a majority, another leader would do no better, and its election would use some. */
+    private boolean cannotServe() {
+        Peers peers = host.peers();
+        return peers.healthy(host.self()) && !peers.serving(host.self()) && !DiskSpace.isExhausted(replica);
     }
 
     /** Returns 0 to stay. */
@@ -87,13 +94,24 @@ final class Tenure {
             return 0;
         }
         // A node that has just restarted is catching up on cold code, and the work of leading would swamp it.
-        if (!leaving && !host.peers().hasTimeToSpare(preferred.getFirst())) {
+        Peers peers = host.peers();
+        if (!leaving && (!peers.hasTimeToSpare(preferred.getFirst()) || peers.probePending(preferred.getFirst()))) {
             return 0;
         }
-        boolean anyWillDo = !preferred.contains(host.self()) && preferred.stream().noneMatch(host.peers()::prompt);
-        for (int node : leaving ? preferred : preferred.subList(0, 1)) {
+        int chosen = firstFit(leaving ? preferred : preferred.subList(0, 1), peers::prompt);
+        if (chosen != 0 || !leaving) {
+            return chosen;
+        }
+        if (!preferred.contains(host.self()) && preferred.stream().noneMatch(peers::prompt)) {
+            return firstFit(preferred, _ -> true);
+        }
+        return cannotServe() ? firstFit(preferred, peers::serving) : 0;
+    }
+
+    private int firstFit(List<Integer> nodes, IntPredicate wanted) {
+        for (int node : nodes) {
             Feeder feeder = leader.feeder(node);
-            if (feeder != null && feeder.isFit() && (anyWillDo || host.peers().prompt(node))) {
+            if (feeder != null && feeder.isFit() && wanted.test(node)) {
                 return node;
             }
         }

@@ -170,12 +170,15 @@ final class Watch {
     /** How many working voters are preferred to this one. Successors stand in turn, so that votes do not split. */
     private int rank() {
         Roster roster = replica.chain.roster();
-        int rank = host.peers().prompt(host.self()) ? 0 : roster.members().size();
+        Peers peers = host.peers();
+        boolean prompt = peers.prompt(host.self());
+        int rank = prompt ? 0 : roster.members().size();
         for (int node : roster.joint() ? Roster.nodesOf(roster.incoming(), roster.voters()) : roster.voters()) {
             if (node == host.self()) {
                 break;
             }
-            rank += host.peers().prompt(node) && (node != replica.leader() || !isSure()) ? 1 : 0;
+            boolean ahead = prompt ? peers.prompt(node) : peers.healthy(node);
+            rank += ahead && (node != replica.leader() || !isSure()) ? 1 : 0;
         }
         return rank;
     }

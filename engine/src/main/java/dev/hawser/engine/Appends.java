@@ -11,7 +11,6 @@ import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Token;
-import dev.hawser.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -123,8 +122,11 @@ final class Appends {
     private void redirect(PendingAppend append) {
         Replica replica = shard.replica;
         Reply.Failure elsewhere = shard.redirection();
+        Reply.Failure noRoom = shard.isDropped() ? null : FullDisks.refusal(replica, set, 0);
         if (elsewhere != null) {
             append.answer(elsewhere);
+        } else if (noRoom != null) {
+            append.answer(noRoom);
         } else if (shard.isDropped() || !replica.reachesMajority() || !(shard.isAnswering() || replica.leads())) {
             append.answer(shard.refusal());
         } else {
@@ -216,8 +218,9 @@ final class Appends {
 
     private void propose(PendingAppend append, long firstVersion) {
         Draft draft = append.draft;
-        if (loop.store.health() != Store.Health.OK) {
-            append.refuse(ErrorCode.DISK_FULL, "node " + loop.self() + " cannot write: " + loop.store.trouble());
+        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, draft.weight());
+        if (noRoom != null) {
+            append.answer(noRoom);
         } else if (proposedBytes + draft.weight() > WINDOW_BYTES) {
             append.refuse(ErrorCode.OVERLOADED, Diagnosis.name(shard.id) + " has too many appends in flight");
         } else if (!quotas.spend(draft.tenantId(), append.bytesPerSecond, draft.weight(), loop.now())) {

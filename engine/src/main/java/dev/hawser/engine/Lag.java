@@ -11,26 +11,22 @@ final class Lag {
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
     private static final int DISK_DISCOUNT = 10;
-    private static final int MAX_DOUBLINGS = 7;
 
     private final long harmless;
     /** When all slow down together, it takes up to this long to hear so. */
     private final long newsNanos;
-    private final long shortestRest;
+    private final Backoff backoff;
     private final Delays syncs = new Delays();
     private long delay;
     private long keptUpAt;
-    private long restUntil;
-    private int relapses = -1;
 
     Lag(Settings settings, long now) {
         long failureNanos = settings.failureNanos();
         // A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay.
         harmless = Math.max(failureNanos / 60, 8 * 1000 * settings.maxGatherMicros());
         newsNanos = failureNanos;
-        shortestRest = failureNanos * 2;
+        backoff = new Backoff(settings, now);
         keptUpAt = now;
-        restUntil = now;
     }
 
     /**
@@ -46,12 +42,7 @@ final class Lag {
                 || delay / TIMES_SLOWER <= nth(peerDelays, peerDelays.length / 2)) {
             keptUpAt = now;
         } else if (now - keptUpAt > newsNanos) {
-            if (!isLagging(now)) {
-                // A node that is slow only while it leads would otherwise take and shed its shards for ever.
-                boolean soon = now - restUntil < shortestRest << MAX_DOUBLINGS;
-                relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
-            }
-            restUntil = now + (shortestRest << relapses);
+            backoff.startOrExtend(now);
         }
     }
 
@@ -60,7 +51,7 @@ final class Lag {
     }
 
     boolean isLagging(long now) {
-        return now - restUntil < 0;
+        return backoff.isActive(now);
     }
 
     private static long nth(long[] values, int n) {

@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.storage.Store;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -28,6 +29,7 @@ public final class Liveness {
     private final Loop loop;
     private final long boot;
     private final Lag lag;
+    private final ClientAccess clientAccess;
     private final Delays latenesses = new Delays();
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final AtomicBoolean news = new AtomicBoolean();
@@ -43,6 +45,7 @@ public final class Liveness {
     private long sampledAt;
     private boolean congestion;
     private boolean swamped;
+    private boolean anyDiskFull;
 
     Liveness(Loop loop, long boot) {
         this.loop = loop;
@@ -53,7 +56,9 @@ public final class Liveness {
         congestedUntil = viewedAt;
         sampledAt = viewedAt;
         lag = new Lag(loop.settings, viewedAt);
-        own = new Pulse(boot, true, false, false, 0, 0, true, 0, 0, 0, Pulse.UNREACHABLE_HOPS, new BitSet());
+        clientAccess = new ClientAccess(loop);
+        own = new Pulse(boot, true, false, false, false, false, 0, 0, true, ProbeResult.NONE, 0, 0, 0,
+                Pulse.UNREACHABLE_HOPS, new BitSet());
     }
 
     /** The pulse to send to a peer now. A stuck loop is not vouched for. */
@@ -62,9 +67,9 @@ public final class Liveness {
         Pulse said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Pulse(boot, said.healthy() && moving, said.congested(), said.lagging(), said.delay(),
-                said.lateness(),
-                isRecent(last, now) || of(to) != null, now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
+        return new Pulse(boot, said.healthy() && moving, said.diskFull(), said.standsAside(), said.congested(),
+                said.lagging(), said.delay(), said.lateness(), isRecent(last, now) || of(to) != null,
+                clientAccess.foundAt(to), now, last == null ? 0 : last.pulse.sentAt() + (now - last.at),
                 directoryVersion, moving ? said.directoryHops() : Pulse.UNREACHABLE_HOPS, said.led()).encode();
     }
 
@@ -143,7 +148,10 @@ public final class Liveness {
             }
         }
         boolean lagging = isLagging(now, syncWait);
-        boolean changed = own.healthy() != healthy || own.lagging() != lagging || next.length != view.length;
+        boolean diskFull = loop.store.health() == Store.Health.FULL;
+        boolean standsAside = clientAccess.review(next);
+        boolean changed = own.healthy() != healthy || own.diskFull() != diskFull || own.standsAside() != standsAside
+                || own.lagging() != lagging || next.length != view.length;
         for (int node = 0; node < next.length && !changed; node++) {
             Pulse was = view[node];
             Pulse is = next[node];
@@ -161,9 +169,11 @@ public final class Liveness {
         if (queueing || lag.delay() > loop.settings.failureNanos()) {
             congestedUntil = now + loop.settings.failureNanos();
         }
-        own = new Pulse(boot, healthy, congestedUntil - now > 0, lagging, lag.delay(), latenesses.add(late), true, 0, 0,
+        own = new Pulse(boot, healthy, diskFull, standsAside, congestedUntil - now > 0, lagging, lag.delay(),
+                latenesses.add(late), true, ProbeResult.NONE, 0, 0,
                 0, mayBeStale() ? Pulse.UNREACHABLE_HOPS : hops, led);
         congestion = own.congested() || !peers(Pulse::congested).isEmpty();
+        anyDiskFull = diskFull || !peers(Pulse::diskFull).isEmpty();
         swamped = !led.isEmpty() && writesPileUp(syncWait);
     }
 
@@ -203,7 +213,12 @@ public final class Liveness {
         return node == loop.self() ? own : node < pulses.length ? pulses[node] : null;
     }
 
-    boolean reachable(int node) {
+    public ClientAccess clientAccess() {
+        return clientAccess;
+    }
+
+    /** Whether this node and that one hear each other. From any thread. */
+    public boolean reachable(int node) {
         Pulse pulse = of(node);
         return pulse != null && pulse.hearsYou();
     }
@@ -211,6 +226,16 @@ public final class Liveness {
     boolean healthy(int node) {
         Pulse pulse = of(node);
         return pulse != null && pulse.hearsYou() && pulse.healthy();
+    }
+
+    boolean diskFull(int node) {
+        Pulse pulse = of(node);
+        return pulse != null && pulse.diskFull();
+    }
+
+    /** Here or at a peer. It spares appends a look at each member. */
+    boolean anyDiskFull() {
+        return anyDiskFull;
     }
 
     boolean hasTimeToSpare(int node) {

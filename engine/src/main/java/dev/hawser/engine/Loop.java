@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Loop {
     private final ArrayDeque<String> alarms = new ArrayDeque<>();
     /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
     private volatile boolean gathering;
+    private final AtomicBoolean failedRequest = new AtomicBoolean();
     private long now;
 
     Loop(Settings settings, Platform platform, Directory directory, Store store) {
@@ -72,11 +74,20 @@ final class Loop {
         deferred.add(task);
     }
 
-    /** Does work that may wait for the disk on another thread, and brings its result back to the loop. */
+    /**
+     * Does work that may wait for the disk on another thread, and brings its result back to the loop.
+     * An error in it is the loop's own, since whatever waits for that result would wait for ever.
+     */
     <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> then) {
         platform.offload(true, () -> {
-            T result = work.get();
-            post(() -> then.accept(result));
+            try {
+                T result = work.get();
+                post(() -> then.accept(result));
+            } catch (RuntimeException | InternalError unexpected) {
+                post(() -> {
+                    throw unexpected;
+                });
+            }
         });
     }
 
@@ -130,6 +141,19 @@ final class Loop {
             alarms.add(message);
             platform.alarm(message);
         }
+    }
+
+    /**
+     * From any thread. The node hands its shards over for a while, but goes on following: the same request may reach
+     * every member in turn, and must not stop them all.
+     */
+    void requestFailed(Throwable cause) {
+        failedRequest.set(true);
+        platform.requestFailed(cause);
+    }
+
+    boolean takeFailedRequest() {
+        return failedRequest.getAndSet(false);
     }
 
     List<String> alarms() {

@@ -13,16 +13,18 @@ import java.util.List;
  * @param ready whether every replica here is sure, or is still joining its shard
  * @param unreachable shard peers that this node and they do not both hear
  * @param diskTrouble empty if the disk is well
+ * @param clientPortUnreachable whether most of those who probe this node's client port get no answer
  * @param alarms the most recent, oldest first
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
-        List<Integer> unreachable, String diskTrouble, List<ReplicaReport> replicas, List<Rejected> rejected,
+        List<Integer> unreachable, String diskTrouble, boolean clientPortUnreachable, List<ReplicaReport> replicas,
+        List<Rejected> rejected,
         List<String> alarms, long electionsWon) {
     /**
      * One replica, the directory's included.
      *
      * @param leader the leader that this replica believes to be at work, or 0
-     * @param writable whether this replica leads and takes appends
+     * @param writable whether this replica leads, and an append to it can commit
      * @param roster the committed one
      * @param appended entries committed here since this node started: a measure of load
      * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does

@@ -51,8 +51,14 @@ final class Pages {
         } catch (DamagedException damage) {
             if (!shard.isDropped()) {
                 set.repairs.found(damage);
+                if (damage.index() == 0 && set.loop.store.health() != Store.Health.FAILED) {
+                    set.loop.requestFailed(damage); // The index is sound by its own checks, and yet wrong.
+                }
             }
             reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
+        } catch (RuntimeException | InternalError unexpected) {
+            set.loop.requestFailed(unexpected);
+            reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica met an unexpected error; ask another");
         }
         if (reply != null) {
             pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);

@@ -36,4 +36,7 @@ public interface Platform {
 
     /** Tells the operator of something that needs attention. */
     void alarm(String message);
+
+    /** Tells the operator of an error that failed one request, and that no input should cause. From any thread. */
+    void requestFailed(Throwable cause);
 }

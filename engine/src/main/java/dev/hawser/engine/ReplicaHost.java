@@ -139,6 +139,11 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean hasSpareRoom() {
+        return loop.store.spareBytes() > 0;
+    }
+
+    @Override
     public boolean isSwamped() {
         return liveness.isSwamped();
     }
@@ -209,15 +214,31 @@ final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean diskFull(int node) {
+        return liveness.diskFull(node);
+    }
+
+    @Override
+    public boolean serving(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.diskFull() && !pulse.standsAside() && liveness.healthy(node);
+    }
+
+    @Override
+    public boolean probePending(int node) {
+        return liveness.clientAccess().foundAt(node) == ProbeResult.PENDING;
+    }
+
+    @Override
     public boolean prompt(int node) {
         Pulse pulse = liveness.of(node);
-        return pulse != null && !pulse.lagging() && liveness.healthy(node);
+        return pulse != null && !pulse.lagging() && serving(node);
     }
 
     @Override
     public boolean keepsUp(int node) {
         Pulse pulse = liveness.of(node);
-        return pulse != null && !pulse.congested() && liveness.healthy(node);
+        return pulse != null && !pulse.congested() && !pulse.diskFull() && liveness.healthy(node);
     }
 
     @Override

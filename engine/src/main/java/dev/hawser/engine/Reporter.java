@@ -1,6 +1,7 @@
 package dev.hawser.engine;
 
 import dev.hawser.consensus.Chain;
+import dev.hawser.consensus.DiskSpace;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.NodeReport.Rejected;
 import dev.hawser.engine.NodeReport.ReplicaReport;
@@ -18,15 +19,17 @@ record Reporter(Loop loop, Liveness liveness, FrontDoor door, Lookout lookout) {
         List<Rejected> rejected = loop.counters.rejections().snapshot().entrySet().stream()
                 .map(each -> new Rejected(each.getKey().sender(), each.getKey().reason(), each.getValue())).toList();
         return new NodeReport(loop.self(), boot, keyRank, loop.directory.version(), ready, lookout.unreachable(),
-                loop.store.trouble(), replicas, rejected, loop.alarms(),
+                loop.store.trouble(), liveness.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON));
     }
 
     private ReplicaReport report(HostedShard shard) {
         Replica replica = shard.replica;
         Chain chain = replica.chain();
+        boolean writable = replica.takesProposals() && DiskSpace.allowsCommits(replica)
+                && DiskSpace.hasRoom(replica, loop.self());
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
-                replica.voice().standing(), replica.takesProposals(), chain.committedRoster(), chain.committed(),
+                replica.voice().standing(), writable, chain.committedRoster(), chain.committed(),
                 chain.last().index(), shard.committed() - shard.firstCommit, Diagnosis.of(replica, liveness));
     }
 

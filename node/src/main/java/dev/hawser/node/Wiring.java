@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
 /** Joins one engine to its threads, links and keys: each side sees the other through this. */
 final class Wiring implements Platform, LinkHost {
     private static final long LEAST_SILENCE_MILLIS = 1500;
+    private static final int TRACE_FRAMES = 6;
 
     final PeerLinks links;
     final Engine engine;
@@ -70,7 +71,9 @@ final class Wiring implements Platform, LinkHost {
         long nanos = engine.step();
         parts.latencies().loopTurns().record(System.nanoTime() - began);
         if (store.health() == Store.Health.FAILED) {
-            throw new UncheckedIOException(new IOException(store.trouble()));
+            throw store.needsReopening()
+                    ? new StoreFailedException(store.trouble())
+                    : new UncheckedIOException(new IOException(store.trouble()));
         }
         links.resume();
         if (firstBoot && engine.founded()) {
@@ -138,6 +141,15 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void alarm(String message) {
         parts.alarms().raise(message);
+    }
+
+    @Override
+    public void requestFailed(Throwable cause) {
+        StackTraceElement[] trace = cause.getStackTrace();
+        // The error's message may hold a tenant's text, and would make each alarm a new one.
+        alarm("a request met an unexpected error, so this node hands its shards over for a while: "
+                + cause.getClass().getName() + " at "
+                + List.of(trace).subList(0, Math.min(trace.length, TRACE_FRAMES)));
     }
 
     @Override

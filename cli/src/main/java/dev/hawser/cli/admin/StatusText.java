@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import dev.hawser.cli.admin.StatusReport.NodeRow;
 import dev.hawser.cli.admin.StatusReport.ShardRow;
 import dev.hawser.node.admin.Names;
+import dev.hawser.node.admin.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -37,13 +38,13 @@ final class StatusText {
                 ? members
                 : members.stream().filter(node -> !node.state().equals("up")).limit(MOST_NODES).toList();
         if (!shown.isEmpty()) {
-            lines.addAll(table("NODE ZONE STATE ADDRESS KEY SHARDS LEADS REJECTED",
-                    shown.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
-                            node.keyEpoch(), node.replicas(), node.leads(), rejections(List.of(node)))).toList()));
+            lines.addAll(nodeTable(shown));
         }
         if (shown.size() < members.size()) {
+            String rejected = rejections(members);
             lines.add("");
-            lines.add("Rejected by all nodes: " + rejections(members) + ". --nodes lists every node.");
+            lines.add((rejected.isEmpty() ? "" : "Rejected by all nodes: " + rejected + ". ")
+                    + "--nodes lists every node.");
         }
         if (allShards) {
             lines.addAll(table("SHARD LEADER TERM COMMIT MEMBERS",
@@ -56,13 +57,18 @@ final class StatusText {
         return lines;
     }
 
+    private static List<String> nodeTable(List<NodeRow> nodes) {
+        return table("NODE ZONE STATE ADDRESS KEY SHARDS LEADS" + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
+                nodes.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
+                        node.keyEpoch(), node.replicas(), node.leads(), rejections(List.of(node)))).toList());
+    }
+
+    /** Empty if there are none that need attention. */
     private static String rejections(List<NodeRow> nodes) {
         Map<String, Long> counts = new TreeMap<>();
         nodes.forEach(node -> node.rejected().forEach((reason, count) -> counts.merge(reason, count, Long::sum)));
-        return counts.isEmpty()
-                ? "none"
-                : counts.entrySet().stream().map(each -> each.getValue() + " " + each.getKey())
-                        .collect(Collectors.joining(", "));
+        return NodeStatus.withoutRoutine(counts).entrySet().stream().map(each -> each.getValue() + " " + each.getKey())
+                .collect(Collectors.joining(", "));
     }
 
     /** A blank line, the heading and the rows, in columns as wide as their content. */

@@ -3,9 +3,9 @@ package dev.hawser.cli.cluster;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.cli.Json;
-import dev.hawser.node.Node;
 import dev.hawser.node.NodeConfig;
 import dev.hawser.node.NodeThreads;
+import dev.hawser.node.Supervisor;
 import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ public final class NodeRunCommand extends HawserCommand {
     List<Path> files = new ArrayList<>();
 
     private final List<PidFile> pidFiles = new ArrayList<>();
-    private final List<Node> nodes = new ArrayList<>();
+    private final List<Supervisor> nodes = new ArrayList<>();
 
     @Override
     protected void run() throws IOException, InterruptedException {
@@ -49,7 +49,7 @@ public final class NodeRunCommand extends HawserCommand {
 
     /** One node's end is the process's, except that a node's removal leaves the others running. */
     private void awaitEnd() {
-        List<CompletableFuture<Void>> ends = nodes.stream().map(Node::stopped).toList();
+        List<CompletableFuture<Void>> ends = nodes.stream().map(Supervisor::stopped).toList();
         CompletableFuture<Void> all = CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
         CompletableFuture.anyOf(ends.stream()
                 .map(end -> end.exceptionallyCompose(why -> why.getCause() instanceof NodeRemovedException ? all : end))
@@ -57,14 +57,14 @@ public final class NodeRunCommand extends HawserCommand {
     }
 
     private synchronized void start(NodeConfig config, NodeThreads threads) throws IOException {
-        nodes.add(Node.start(config, threads));
+        nodes.add(new Supervisor(config, threads));
         String text = "node " + config.node() + " is listening: peers on " + config.listenPeer() + ", clients on "
                 + config.listenClient() + ", https://" + config.listenHttp();
         terminal().println(json() ? Json.write(LocalNode.of(config).json()) : text);
     }
 
     private synchronized void stopNodes() {
-        nodes.parallelStream().forEach(Node::close);
+        nodes.parallelStream().forEach(Supervisor::close);
         pidFiles.forEach(PidFile::erase);
     }
 }

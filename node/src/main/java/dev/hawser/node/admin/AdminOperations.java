@@ -16,6 +16,7 @@ import dev.hawser.node.Operations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.lang.management.ManagementFactory;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 public final class AdminOperations {
     private static final int PAGE_ITEMS = 8192;
     private static final long LONGEST_PAUSE_MILLIS = 512;
+    private static final String CLIENT_PORT_UNREACHABLE = "most of its peers get no answer from this node's client"
+            + " port, so it leads only where no other member can; check `listen-client`, and any firewall between nodes";
     private static final long PROCESS = new SecureRandom().nextLong();
 
     private final Node node;
@@ -87,10 +90,13 @@ public final class AdminOperations {
             bySender.computeIfAbsent(rejected.sender(), _ -> new TreeMap<>()).put(rejected.reason().code(),
                     rejected.count());
         }
-        List<String> alarms = Stream.of(List.of(report.diskTrouble()), report.alarms(), node.alarms().recent())
+        List<String> alarms = Stream
+                .of(List.of(report.diskTrouble(), report.clientPortUnreachable() ? CLIENT_PORT_UNREACHABLE : ""),
+                        report.alarms(), node.alarms().recent())
                 .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();
         return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
-                cpuNanos, report.electionsWon(), report.unreachable(), byReason, bySender, alarms,
+                cpuNanos, report.electionsWon(), engine.store().health() == Store.Health.FULL, report.unreachable(),
+                byReason, bySender, alarms,
                 report.replicas().stream().map(ReplicaStatus::of).toList());
     }
 

@@ -6,6 +6,7 @@ import dev.hawser.protocol.Shards;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -65,6 +66,18 @@ public final class ClusterStatus {
     /** Why each of the other nodes did not. Removed nodes are not asked. */
     public Map<Integer, String> silent() {
         return Collections.unmodifiableMap(silent);
+    }
+
+    boolean hasFullDisk(int node) {
+        NodeStatus report = reports.get(node);
+        return report != null && report.diskFull();
+    }
+
+    /** Whether most of the node's shard peers that answered have a working link to it. */
+    boolean isHeardByPeers(int node) {
+        List<NodeStatus> peers = topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
+                .toList();
+        return 2 * peers.stream().filter(peer -> !peer.unreachable().contains(node)).count() > peers.size();
     }
 
     public ShardStatus shard(int id) {

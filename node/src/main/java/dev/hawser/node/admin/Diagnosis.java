@@ -57,8 +57,19 @@ final class Diagnosis {
     }
 
     private void nodes() {
-        List<Integer> down = nodes(node -> node.state() != NodeState.ABSENT && !answered(node.id())
+        List<Integer> silent = nodes(node -> node.state() != NodeState.ABSENT && !answered(node.id())
                 && !status.state(node.id()).equals("drained") && !hasNoValidKey(node));
+        Map<Boolean, List<Integer>> byHeard = silent.stream()
+                .collect(Collectors.partitioningBy(status::isHeardByPeers));
+        List<Integer> running = byHeard.getOrDefault(true, List.of());
+        if (!running.isEmpty()) {
+            add(Level.WARNING,
+                    "Running and heard by peers, but no answer at the client port: " + Names.nodes(running) + " ("
+                            + status.silent().get(running.getFirst()) + ").",
+                    "Check that `listen-client` in node.conf and any firewall let clients in at "
+                            + topology.node(running.getFirst()).spec().client() + ".");
+        }
+        List<Integer> down = byHeard.getOrDefault(false, List.of());
         if (!down.isEmpty()) {
             add(Level.WARNING,
                     "No answer from " + Names.nodes(down) + " (" + status.silent().get(down.getFirst()) + ").",

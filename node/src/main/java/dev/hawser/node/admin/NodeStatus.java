@@ -1,5 +1,6 @@
 package dev.hawser.node.admin;
 
+import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one node says of itself.
@@ -18,14 +20,21 @@ import java.util.stream.Collectors;
  * @param rejectedFrom frames refused, by the node that sent them and then by reason
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
-        long electionsWon, List<Integer> unreachable,
+        long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas) {
     private static final int MANY = 1 << 20;
 
+    /** Leaves out of some counts by reason those that any healthy cluster has. */
+    public static Map<String, Long> withoutRoutine(Map<String, Long> rejected) {
+        Map<String, Long> rest = new TreeMap<>(rejected);
+        Stream.of(Rejection.values()).filter(Rejection::isRoutine).map(Rejection::code).forEach(rest::remove);
+        return rest;
+    }
+
     byte[] encode() {
         return new WireWriter().number(node).i64(boot).number(keyRank).number(directoryVersion).i64(process)
-                .number(cpuNanos).number(electionsWon).numbers(unreachable)
+                .number(cpuNanos).number(electionsWon).bool(diskFull).numbers(unreachable)
                 .list(List.copyOf(rejected.entrySet()), NodeStatus::writeCount)
                 .list(List.copyOf(rejectedFrom.entrySet()),
                         (each, to) -> to.number(each.getKey()).list(List.copyOf(each.getValue().entrySet()),
@@ -35,7 +44,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
 
     static NodeStatus read(WireReader in) {
         return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
-                in.number(), in.numbers(MANY),
+                in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
                 in.list(MANY, ReplicaStatus::read));
     }

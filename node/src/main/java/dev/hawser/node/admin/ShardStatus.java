@@ -49,10 +49,10 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return replicas.values().stream().mapToLong(ReplicaStatus::commit).max().orElse(0);
     }
 
-    /** Whether it has a leader and a sure majority. */
+    /** Whether a sure majority answered, and so did a leader whose appends can commit. */
     public boolean serving() {
         ReplicaStatus leader = replicas.get(leader());
-        return leader() != 0 && (leader == null || leader.writable()) && survivesWithout(Set.of());
+        return leader != null && leader.writable() && survivesWithout(Set.of());
     }
 
     boolean lacksOnlyALeader() {

@@ -42,7 +42,7 @@ final class Forwarder {
         return switch (code) {
             case MISROUTED -> true;
             // A replica answers a token read itself or refuses, so that callers can tell which replica has what.
-            case UNAVAILABLE, BEHIND, DISK_FULL, OUTCOME_UNKNOWN -> !tokenRead;
+            case UNAVAILABLE, BEHIND, OUTCOME_UNKNOWN -> !tokenRead;
             default -> false;
         };
     }

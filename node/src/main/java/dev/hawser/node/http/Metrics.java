@@ -100,6 +100,8 @@ final class Metrics {
     private void health(Node node, NodeReport report) {
         gauge("node_id", "This node's id.", report.node());
         gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(report) == null ? 1 : 0);
+        gauge("client_port_reachable", "0 if most of this node's peers get no answer from its client port.",
+                report.clientPortUnreachable() ? 0 : 1);
         gauge("peers_unreachable", "Nodes that share a shard with this one and are not heard.",
                 report.unreachable().size());
         gauge("directory_version", "The version of this node's copy of the directory.",

@@ -43,6 +43,10 @@ final class Monitoring {
         if (!report.diskTrouble().isEmpty()) {
             return Problem.of(ErrorCode.DISK_FULL, "this node's disk is full or has failed; see its log");
         }
+        if (report.clientPortUnreachable()) {
+            return Problem.of(ErrorCode.UNAVAILABLE,
+                    "this node's client port does not answer at the address that clients are given; see `hawser status`");
+        }
         if (!report.ready()) {
             return Problem.of(ErrorCode.BEHIND, "this node has not caught up since it started; see `hawser status`");
         }

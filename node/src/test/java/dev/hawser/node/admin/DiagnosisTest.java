@@ -10,6 +10,7 @@ import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.log.Id128;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.Test;
 class DiagnosisTest {
     private final Map<Integer, Standing> standings = new HashMap<>();
     private final Set<Integer> down = new HashSet<>();
+    private final Set<Integer> full = new HashSet<>();
+    /** Running, and out of the reach of clients. */
+    private final Set<Integer> blocked = new HashSet<>();
     private long term = 1;
     private Topology topology = topology(5, 8);
 
@@ -51,15 +55,19 @@ class DiagnosisTest {
                 List<Integer> able = voters.stream().filter(sure).toList();
                 int leader = able.size() > voters.size() / 2 ? able.getFirst() : 0;
                 return new ReplicaStatus(shard, leader, term, standings.getOrDefault(node.id(), Standing.SURE),
-                        leader == node.id(), Roster.founding(voters), 1, 1);
+                        leader == node.id() && (shard == Shards.DIRECTORY || full.size() < 3), Roster.founding(voters),
+                        1, 1);
             }).toList();
-            NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, List.of(),
+            NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
+                    List.copyOf(down),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
+        reports.keySet().removeAll(blocked);
         return new ClusterStatus(new DirectoryView(0, 0, topology), reports,
-                down.stream().collect(Collectors.toMap(node -> node, _ -> "connection refused")));
+                Stream.concat(down.stream(), blocked.stream())
+                        .collect(Collectors.toMap(node -> node, _ -> "connection refused")));
     }
 
     private void restart(Standing standing, Integer... nodes) {
@@ -124,6 +132,25 @@ class DiagnosisTest {
                 "Start node 5. Failing that, and if no disk of nodes 1-4 was restored from a copy, run"
                         + " `hawser node vouch 1 2 3 4`."),
                 status().findings().getFirst());
+    }
+
+    @Test
+    void aLeaderThatOnlyItsPeersHearTakesNoWrites() {
+        int leader = topology.placement(0).current().getFirst();
+        blocked.add(leader);
+        assertFalse(status().shard(0).serving());
+        List<Finding> findings = status().findings();
+        assertEquals(List.of(Finding.Level.DOWN, Finding.Level.WARNING),
+                findings.stream().map(Finding::level).toList());
+        assertTrue(findings.getFirst().what().endsWith("led by node " + leader + ", which does not answer clients."));
+        assertTrue(findings.getLast().advice().contains("listen-client"), findings.toString());
+    }
+
+    @Test
+    void fullDisksAreNamedAsTheCause() {
+        full.addAll(List.of(1, 2, 3));
+        assertEquals(List.of(new Finding(Finding.Level.DOWN, "No writes to shards 0-7: the disk is full on nodes 1-3.",
+                "Make room there, and writes resume by themselves.")), status().findings());
     }
 
     @Test

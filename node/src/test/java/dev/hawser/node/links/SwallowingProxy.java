@@ -16,16 +16,22 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Passes connections on, and can make one of them half-open: its bytes vanish, and neither end sees a close. */
-final class SwallowingProxy implements AutoCloseable {
-    final String address = LoopbackPorts.next();
+public final class SwallowingProxy implements AutoCloseable {
+    final String address;
 
     private final ServerSocket server = new ServerSocket();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final Set<Integer> swallowed = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService delivery = Executors.newSingleThreadScheduledExecutor();
+    private volatile boolean swallowsAll;
+
+    SwallowingProxy(String target, long lateMillis) throws IOException {
+        this(LoopbackPorts.next(), target, lateMillis);
+    }
 
     /** The target hears everything {@code lateMillis} late. */
-    SwallowingProxy(String target, long lateMillis) throws IOException {
+    public SwallowingProxy(String address, String target, long lateMillis) throws IOException {
+        this.address = address;
         server.bind(Addresses.resolve(address));
         run(() -> {
             for (int number = 0; !server.isClosed(); number++) {
@@ -44,11 +50,15 @@ final class SwallowingProxy implements AutoCloseable {
         swallowed.add(connection);
     }
 
+    public void swallowAll() {
+        swallowsAll = true;
+    }
+
     private void pipe(int number, Socket from, Socket to, long lateMillis) {
         run(() -> {
             byte[] buffer = new byte[8192];
             for (int read; (read = from.getInputStream().read(buffer)) > 0;) {
-                if (!swallowed.contains(number)) {
+                if (!swallowsAll && !swallowed.contains(number)) {
                     byte[] bytes = Arrays.copyOf(buffer, read);
                     after(lateMillis, () -> to.getOutputStream().write(bytes));
                 }

@@ -37,6 +37,16 @@ public enum Rejection {
     /** A second entry for one term and index, or anything more from the key that signed it. */
     EQUIVOCATION;
 
+    /** Whether honest nodes cause it too, whenever messages cross an election, a move or a change of authority. */
+    public boolean isRoutine() {
+        return switch (this) {
+            case STALE_TERM, UNPROVEN_TERM, BROKEN_CHAIN, CONFLICT, MISROUTED, NOT_MEMBER, UNORDERED_ROSTER,
+                    UNKNOWN_AUTHORITY ->
+                true;
+            default -> false;
+        };
+    }
+
     public String code() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -246,6 +246,14 @@ public final class Boot implements Platform {
         }
     }
 
+    /** The engine survives such an error, which would hide it from the checks. */
+    @Override
+    public void requestFailed(Throwable cause) {
+        if (!(cause instanceof WatchedStore.InjectedError)) {
+            throw new IllegalStateException(this + " failed a request", cause);
+        }
+    }
+
     @Override
     public String toString() {
         return name;

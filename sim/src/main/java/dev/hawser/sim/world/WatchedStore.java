@@ -27,6 +27,10 @@ public final class WatchedStore implements Store {
         private int cuts;
     }
 
+    /** Stands for a bug, or for a fault that the store knows nothing of. */
+    public static final class InjectedError extends RuntimeException {
+    }
+
     private record Flush(long ticket, List<Runnable> effects) {}
 
     private final World world;
@@ -36,6 +40,7 @@ public final class WatchedStore implements Store {
     private final Map<Integer, Shadow> shadows = new TreeMap<>();
     private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
     private List<Runnable> unflushed = new ArrayList<>();
+    private boolean readsFail;
 
     WatchedStore(World world, Boot boot, Store store) {
         this.world = world;
@@ -215,7 +220,14 @@ public final class WatchedStore implements Store {
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
+        if (readsFail) {
+            throw new InjectedError();
+        }
         return store.entry(shard, index);
+    }
+
+    public void failReads(boolean fail) {
+        readsFail = fail;
     }
 
     @Override

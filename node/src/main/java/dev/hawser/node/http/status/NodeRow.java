@@ -57,6 +57,7 @@ record NodeRow(int id, String zone, String state, @Nullable NodeStatus report, i
                 : List.of(String.valueOf(id), zone, stateInWords(), replicas, leads, lag,
                         KeyRank.epoch(report.keyRank()),
                         report.directoryVersion(),
-                        report.rejected().values().stream().mapToLong(Long::longValue).sum());
+                        NodeStatus.withoutRoutine(report.rejected()).values().stream().mapToLong(Long::longValue)
+                                .sum());
     }
 }

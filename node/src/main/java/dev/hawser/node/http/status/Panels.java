@@ -111,23 +111,25 @@ final class Panels {
     private void rejectedByReason() {
         Map<String, Tally> tallies = new TreeMap<>();
         for (NodeStatus report : status.reports().values()) {
-            report.rejected().forEach((reason, count) -> tallies.computeIfAbsent(reason, _ -> new Tally(row(reason)))
-                    .add(report.node(), count));
+            NodeStatus.withoutRoutine(report.rejected())
+                    .forEach((reason, count) -> tallies.computeIfAbsent(reason, _ -> new Tally(row(reason)))
+                            .add(report.node(), count));
         }
         html.section("Rejected, by reason").note(
-                tallies.isEmpty() ? "Nothing has been rejected." : "Frames and connections, since each node started.");
+                tallies.isEmpty() ? "None that needs attention." : "Frames and connections, since each node started.");
         rejections(List.of("Reason", "Count", "Rejected by"), tallies.values(), Integer.MAX_VALUE);
     }
 
     private void rejectedBySender() {
         Map<List<Object>, Tally> tallies = new LinkedHashMap<>();
         for (NodeStatus report : status.reports().values()) {
-            report.rejectedFrom().forEach((sender, reasons) -> reasons.forEach((reason, count) -> tallies
-                    .computeIfAbsent(row("node " + sender, reason), Tally::new).add(report.node(), count)));
+            report.rejectedFrom()
+                    .forEach((sender, reasons) -> NodeStatus.withoutRoutine(reasons).forEach((reason, count) -> tallies
+                            .computeIfAbsent(row("node " + sender, reason), Tally::new).add(report.node(), count)));
         }
         html.section("Rejected, by sender").note(tallies.isEmpty()
-                ? "No node has sent a frame that was rejected."
-                : "Frames only. Stale and misrouted ones follow any election or move.");
+                ? "None that needs attention."
+                : "Frames only, without those that follow any election or move.");
         rejections(List.of("Sender", "Reason", "Count", "Rejected by"), tallies.values(), MOST_ROWS);
     }
 

@@ -73,7 +73,8 @@ final class TroubledCluster {
                     Roster.founding(members), commit, commit);
         }).toList();
         Map<String, Long> reasons = node % 40 == 0 ? Map.of("bad_signature", 1000L * node, "stale_term", 3L) : Map.of();
-        return new NodeStatus(node, 1, KeyRank.of(0, node > 420 ? 1 : 2), 1234, node, 0, 0, List.of(), reasons,
+        return new NodeStatus(node, 1, KeyRank.of(0, node > 420 ? 1 : 2), 1234, node, 0, 0, false,
+                topology.shardPeers(node).stream().filter(TroubledCluster::isDown).toList(), reasons,
                 reasons.isEmpty() ? Map.of() : Map.of(node / 80 + 1, reasons),
                 node == 5 ? List.of("`" + MARKUP + "` " + "x".repeat(400)) : List.of(), replicas);
     }

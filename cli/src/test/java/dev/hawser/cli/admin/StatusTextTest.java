@@ -1,0 +1,32 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StatusTextTest {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 600})
+    void rejectionsAreShownOnlyIfTheyNeedAttention(int nodes) {
+        String routine = text(nodes, Map.of("stale_term", 3L, "unproven_term", 1L, "misrouted", 2L));
+        assertFalse(routine.matches("(?is).*(rejected|_term|misrouted).*"), routine);
+
+        String forged = text(nodes, Map.of("stale_term", 3L, "bad_signature", 1L));
+        assertTrue(forged.contains(" bad_signature"), forged);
+        assertFalse(forged.contains("stale_term"), forged);
+    }
+
+    private static String text(int nodes, Map<String, Long> rejected) {
+        List<StatusReport.NodeRow> rows = IntStream.rangeClosed(1, nodes).mapToObj(id -> new StatusReport.NodeRow(id,
+                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null)).toList();
+        StatusReport.ShardRow shard = new StatusReport.ShardRow(0, 1, 1, List.of(1), true, 1, null);
+        return String.join("\n", StatusText.lines(
+                new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard)),
+                false, false));
+    }
+}
