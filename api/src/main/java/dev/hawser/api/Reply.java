@@ -73,11 +73,53 @@ public sealed interface Reply {
         }
     }
 
-    /** Where a tenant lives. This never changes. */
-    record Located(ShardRange shards) implements Reply {
+    /**
+     * Where a tenant lives. This never changes.
+     *
+     * @param proof empty unless one was asked for, and the node can give it
+     */
+    record Located(ShardRange shards, byte[] proof) implements Reply {
+        public Located(ShardRange shards) {
+            this(shards, new byte[0]);
+        }
+
         @Override
         public void write(WireWriter out) {
             shards.write(out.u8(3));
+            out.bytes(proof);
+        }
+    }
+
+    /** The encoded proof of the cluster's map, from its id on. */
+    record RoutesProof(byte[] proof) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(7).bytes(proof);
+        }
+    }
+
+    /** The lowest key rank of a node, or the lowest generation of a shard, that is still in force. */
+    record Floor(int subject, long lowest) {
+        void write(WireWriter out) {
+            out.number(subject).number(lowest);
+        }
+
+        static Floor read(WireReader in) {
+            return new Floor(in.smallNumber(), in.number());
+        }
+    }
+
+    /**
+     * A node's word that it knows of no retirement beyond those in the client's map and those listed here.
+     *
+     * @param provableMap the version of the newest map that the node can prove
+     * @param keys by node
+     * @param generations by shard, counting the directory as 0 and shard 0 as 1
+     */
+    record Confirmation(long provableMap, List<Floor> keys, List<Floor> generations) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(8).number(provableMap).list(keys, Floor::write).list(generations, Floor::write);
         }
     }
 
@@ -87,14 +129,21 @@ public sealed interface Reply {
         public boolean isMember() {
             return keyFloor < KeyRank.NONE_VALID;
         }
+
+        public void write(WireWriter out) {
+            out.number(id).string(address).number(keyFloor);
+        }
+
+        public static NodeRoute read(WireReader in) {
+            return new NodeRoute(in.smallNumber(), in.string(), in.number());
+        }
     }
 
-    /** Hints for routing: each shard's members, with the likely leader first. */
+    /** The nodes, and each shard's members, with the likely leader first. */
     record Routes(long version, List<NodeRoute> nodes, List<List<Integer>> shards) implements Reply {
         @Override
         public void write(WireWriter out) {
-            out.u8(4).number(version)
-                    .list(nodes, (node, to) -> to.number(node.id()).string(node.address()).number(node.keyFloor()))
+            out.u8(4).number(version).list(nodes, NodeRoute::write)
                     .list(shards, (members, to) -> to.numbers(members));
         }
     }
@@ -133,12 +182,12 @@ public sealed interface Reply {
                     in.smallNumber());
             case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
                     in.list(many, Anchor::read));
-            case 3 -> new Located(ShardRange.read(in));
-            case 4 -> new Routes(in.number(),
-                    in.list(many, from -> new NodeRoute(from.smallNumber(), from.string(), from.number())),
-                    in.list(many, from -> from.numbers(many)));
+            case 3 -> new Located(ShardRange.read(in), in.bytes());
+            case 4 -> new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
             case 5 -> new Result(in.bytes());
             case 6 -> new Failure(in.choice(ErrorCode.ALL), in.string(), in.smallNumber(), in.number());
+            case 7 -> new RoutesProof(in.bytes());
+            case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
             default -> throw new MalformedException("unknown reply");
         };
     }

@@ -77,17 +77,25 @@ public sealed interface Request {
         }
     }
 
-    /** Answered by {@link Reply.Located}, at any node. */
-    record Locate(String key, String tenant) implements Request {
+    /**
+     * Answered by {@link Reply.Located}, at any node.
+     *
+     * @param provenTenants the size of the tree of tenants in which the client wants a proof; 0 for none
+     */
+    record Locate(String key, String tenant, int provenTenants) implements Request {
+        public Locate(String key, String tenant) {
+            this(key, tenant, 0);
+        }
+
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(3).string(shown).string(tenant);
+            out.u8(3).string(shown).string(tenant).number(provenTenants);
         }
     }
 
-    /** Answered by {@link Reply.Routes}, at any node. */
+    /** Answered by {@link Reply.Routes}: by a node on its own word, and by a client from what has been proved to it. */
     record Routes(String key) implements Request {
-        /** Needs only the client certificate. It lets a client learn which nodes are retired before it shows its key. */
+        /** Needs only the client certificate: routes name nodes and shards, and no tenant. */
         public static final Routes KEYLESS = new Routes("");
 
         @Override
@@ -96,15 +104,55 @@ public sealed interface Request {
         }
     }
 
+    /** How a client learns whom to trust, before it shows anyone a credential or a tenant's name. */
+    sealed interface Keyless extends Request {
+        @Override
+        default String key() {
+            return "";
+        }
+    }
+
+    /**
+     * Answered by {@link Reply.RoutesProof}, at any node, even one that is cut off.
+     *
+     * @param knownMap the version of the map that the client has, or {@link #NOTHING}, when it needs the genesis too
+     */
+    record ProveRoutes(long knownMap) implements Keyless {
+        public static final long NOTHING = -1;
+
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(6).number(knownMap + 1);
+        }
+    }
+
+    /** Answered by {@link Reply.Confirmation}, at any node whose directory is current. See {@link Lease}. */
+    record Confirm(long knownMap) implements Keyless {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(7).number(knownMap);
+        }
+    }
+
     /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
     record Call(String key, String operation, byte[] body) implements Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "genesis", "outcome", "tenants", "credentials", "audit", "next-keys", RECEIPT);
+        private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
+                "directory-mark", "genesis", "announce", "vouch");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {
             return QUERIES.contains(operation);
+        }
+
+        /**
+         * Whether it is how an operator looks at, or mends, a cluster in which no majority can confirm anything. Such a
+         * call carries no tenant's name or data.
+         */
+        public boolean isForRecovery() {
+            return RECOVERY.contains(operation);
         }
 
         /** Asks for the receipt of the event with an id or, if that is null, with a version. */
@@ -127,9 +175,11 @@ public sealed interface Request {
                     in.optional(WireReader::string));
             case 2 -> new Feed(in.string(), in.optional(WireReader::string), in.optional(WireReader::string),
                     in.smallNumber(), in.number(), in.smallNumber(), in.smallNumber(), Anchor.read(in));
-            case 3 -> new Locate(in.string(), in.string());
+            case 3 -> new Locate(in.string(), in.string(), in.smallNumber());
             case 4 -> new Routes(in.string());
             case 5 -> new Call(in.string(), in.string(), in.bytes());
+            case 6 -> new ProveRoutes(in.number() - 1);
+            case 7 -> new Confirm(in.number());
             default -> throw new MalformedException("unknown request");
         };
     }

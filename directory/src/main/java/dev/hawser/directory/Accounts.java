@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Accounts {
     final Table<String, Tenant> tenants = new Table<>(Tenant::name);
     final Table<Long, Credential> credentials = new Table<>(Credential::id);
+    final TenantTree tree = new TenantTree();
     private final int shardCount;
     /** Most tenants have one shard, and share these. */
     private final Map<Integer, ShardRange> singleShards = new HashMap<>();
@@ -36,6 +37,7 @@ final class Accounts {
         private final Map<String, Tenant> newTenants = new LinkedHashMap<>();
         private final Map<Long, Credential> newCredentials = new LinkedHashMap<>();
         private int cursor = nextShard;
+        private int count = tree.size();
 
         void create(Change.CreateTenant change) {
             String name = change.name();
@@ -52,12 +54,13 @@ final class Accounts {
                     ? singleShards.computeIfAbsent(cursor, first -> new ShardRange(first, 1, shardCount))
                     : new ShardRange(cursor, change.width(), shardCount);
             cursor = (cursor + change.width()) % shardCount;
-            newTenants.put(name, new Tenant(name, change.id(), range, change.bytesPerSecond()));
+            newTenants.put(name, new Tenant(name, change.id(), range, change.bytesPerSecond(), count++));
         }
 
         void setQuota(String name, long bytesPerSecond) {
             Tenant tenant = tenant(name);
-            newTenants.put(name, new Tenant(tenant.name(), tenant.id(), tenant.shards(), bytesPerSecond));
+            newTenants.put(name,
+                    new Tenant(tenant.name(), tenant.id(), tenant.shards(), bytesPerSecond, tenant.number()));
         }
 
         void issue(Credential asked) {
@@ -79,6 +82,7 @@ final class Accounts {
         }
 
         void commit() {
+            newTenants.values().stream().filter(tenant -> tenants.get(tenant.name()) == null).forEach(tree::add);
             newTenants.values().forEach(tenants::put);
             newCredentials.values().forEach(credentials::put);
             nextShard = cursor;

@@ -1,6 +1,5 @@
 package dev.hawser.directory;
 
-import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.protocol.Shards;
@@ -17,6 +16,7 @@ import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Membership;
+import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Handover;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +46,7 @@ public final class Directory implements Membership {
     private final Authenticator authenticator;
     private final AtomicLongArray changedAt;
     private final Handovers handovers = new Handovers();
+    private final Prover prover;
     private volatile Position position;
     private volatile Reply.@Nullable Routes routes;
 
@@ -55,6 +56,7 @@ public final class Directory implements Membership {
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
         proofs = new Proofs(this);
         authenticator = new Authenticator(genesis.cluster(), ledger.accounts);
+        prover = new Prover(this, ledger);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
@@ -74,12 +76,9 @@ public final class Directory implements Membership {
         Topology before = topology();
         for (Entry entry : fresh) {
             if (entry.body() instanceof Batch batch) {
-                for (Event event : batch.draft().events()) {
-                    DirectoryRecord record = DirectoryRecord.decode(event.data());
-                    if (record != null) {
-                        ledger.apply(record, proofs, entry.index(), batch.timeMillis());
-                    }
-                }
+                ledger.apply(batch.draft().events().stream()
+                        .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
+                        entry.index(), batch.timeMillis());
             }
             position = entry.position();
         }
@@ -209,6 +208,21 @@ public final class Directory implements Membership {
     /** The proof of who a generation of the directory's members are, or null if this copy does not show it. */
     public @Nullable List<Handover> handoversTo(int generation) {
         return handovers.leadingTo(generation);
+    }
+
+    /** What this copy can prove or confirm to a client. */
+    public Prover prover() {
+        return prover;
+    }
+
+    /** The head that the directory's members should seal next, or null if the present state has its certificate. */
+    public @Nullable DirectoryHead newestPendingHead() {
+        return ledger.heads.newestPending();
+    }
+
+    @Nullable
+    DirectoryHead pendingHead(long version) {
+        return ledger.heads.pendingAt(version);
     }
 
     public Reply.Routes routes() {

@@ -3,6 +3,7 @@ package dev.hawser.directory;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -22,6 +23,12 @@ sealed interface DirectoryRecord {
     /** The sealer holds this key, so it needs no older one. */
     record KeyInUse(Seal seal) implements DirectoryRecord {}
 
+    /** One member's seal on the head at this version. Only the leader keeps it, until it has a majority's. */
+    record Endorsement(long version, Seal seal) implements DirectoryRecord {}
+
+    /** A majority of the directory's members have sealed a head. */
+    record Certified(HeadCertificate certificate) implements DirectoryRecord {}
+
     default byte[] encode() {
         WireWriter out = new WireWriter();
         switch (this) {
@@ -29,6 +36,8 @@ sealed interface DirectoryRecord {
             case Settled r -> r.checkpoint().write(out.u8(1));
             case Absence r -> r.reporter().write(out.u8(2).number(r.node()).number(r.version()));
             case KeyInUse r -> r.seal().write(out.u8(3));
+            case Endorsement r -> r.seal().write(out.u8(4).number(r.version()));
+            case Certified r -> r.certificate().write(out.u8(5));
         }
         return out.toBytes();
     }
@@ -41,6 +50,8 @@ sealed interface DirectoryRecord {
                 case 1 -> new Settled(Checkpoint.read(in));
                 case 2 -> new Absence(in.smallNumber(), in.number(), Seal.read(in));
                 case 3 -> new KeyInUse(Seal.read(in));
+                case 4 -> new Endorsement(in.number(), Seal.read(in));
+                case 5 -> new Certified(HeadCertificate.read(in));
                 default -> throw new MalformedException("unknown record");
             });
         } catch (MalformedException e) {

@@ -1,11 +1,11 @@
 package dev.hawser.directory;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.trust.Founding;
 import dev.hawser.wire.Formats;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class Genesis {
     private Genesis(Topology topology, Id128 adminKeyHash) {
         this.topology = topology;
         this.adminKeyHash = adminKeyHash;
-        this.cluster = Sha256.of(Domain.GENESIS.begin(), encode());
+        this.cluster = Founding.cluster(encode());
     }
 
     public static Genesis create(List<NodeSpec> nodes, int shardCount, AuthorityKey authority, Id128 adminKeyHash) {

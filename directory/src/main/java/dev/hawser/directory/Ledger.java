@@ -2,20 +2,25 @@ package dev.hawser.directory;
 
 import static dev.hawser.directory.OrderRefusedException.require;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The directory's state, and what each record does to it. A record that is not valid does nothing, on every node. */
 final class Ledger {
     final Accounts accounts;
     final Table<Id128, Outcome> outcomes = new Table<>(Outcome::order);
+    final Heads heads;
+    final RetirementLog retirements = new RetirementLog();
     private final Absences absences = new Absences();
     private final Hash cluster;
     private volatile Topology topology;
@@ -24,6 +29,7 @@ final class Ledger {
         accounts = new Accounts(genesis);
         cluster = genesis.cluster();
         topology = genesis.topology();
+        heads = new Heads(topology, accounts.tree);
     }
 
     Topology topology() {
@@ -49,15 +55,33 @@ final class Ledger {
             case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
                     && seal.signer().rank() > now.node(seal.node()).keyFloor()
                     && proofs.verifies(seal, Reports.keyInUseDigest(cluster));
+            case DirectoryRecord.Endorsement _ -> false;
+            case DirectoryRecord.Certified(HeadCertificate signed) ->
+                signed.head().equals(heads.pendingAt(signed.head().version()))
+                        && signed.generation() == now.placement(Shards.DIRECTORY).settled()
+                        && proofs.checkCurrent(Shards.DIRECTORY, signed.generation(), signed.seals(),
+                                signed.head().digest(cluster)) == null;
         };
     }
 
-    void apply(DirectoryRecord record, Proofs proofs, long index, long timeMillis) {
+    /** Applies the records of one entry. */
+    void apply(List<DirectoryRecord> records, Proofs proofs, long index, long timeMillis) {
+        Topology before = topology;
+        records.forEach(record -> apply(record, proofs, index, timeMillis));
+        retirements.record(index, before, topology);
+        heads.reached(index, topology);
+    }
+
+    private void apply(DirectoryRecord record, Proofs proofs, long index, long timeMillis) {
         if (record instanceof DirectoryRecord.Ordered signed) {
             Order order = openIfValid(signed);
             if (order != null && outcomes.get(order.id()) == null) {
                 outcomes.put(new Outcome(order.id(), index, order.actor(), order.timeMillis(), signed.authority(),
                         order.summary(), accounts.nextShard(), carryOut(order, signed.authority(), index)));
+            }
+        } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
+            if (wants(record, proofs, index - 1)) {
+                heads.certify(signed);
             }
         } else if (wants(record, proofs, index - 1)) {
             TopologyEdit edit = new TopologyEdit(topology, index);

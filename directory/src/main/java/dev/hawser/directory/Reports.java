@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.trust.HeadCertificate;
 import java.util.List;
 
 /** What nodes tell the directory. Each report carries its own evidence, which every node checks as it applies it. */
@@ -41,6 +42,7 @@ public final class Reports {
                 List.of(0, proof.claim().shard(), proof.claim().generation());
             case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
             case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
+            case DirectoryRecord.Certified(HeadCertificate signed) -> List.of(3, (int) signed.head().version());
             case null, default -> List.of();
         };
     }

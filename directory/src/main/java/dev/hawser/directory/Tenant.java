@@ -7,5 +7,6 @@ import dev.hawser.protocol.log.Id128;
  * A tenant. Its id is a secret of the cluster: it ties entries and tokens to the tenant without naming it.
  *
  * @param bytesPerSecond its quota for appends, or 0 for none
+ * @param number how many tenants were created before it
  */
-public record Tenant(String name, Id128 id, ShardRange shards, long bytesPerSecond) {}
+public record Tenant(String name, Id128 id, ShardRange shards, long bytesPerSecond, int number) {}

@@ -4,6 +4,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Collections;
@@ -90,18 +91,19 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
                 .boxed().collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /**
-     * Only settled members are named: one that is still copying a shard would refuse its reads. Removed nodes are listed,
-     * with no valid key, or a client could take one for a node that is newer than its routes.
-     */
+    /** What a client needs of this, if the entry at {@code version} made it. */
+    public ClusterMap map(long version) {
+        return new ClusterMap(version,
+                nodes.stream().map(node -> new Reply.NodeRoute(node.id(), node.spec().client(), node.keyFloor()))
+                        .toList(),
+                placements.stream().map(placement -> new ClusterMap.Seating(placement.settled(),
+                        placement.generations().stream().skip(placement.settled()).map(Placement.Generation::voters)
+                                .toList()))
+                        .toList());
+    }
+
     public Reply.Routes routes(long version) {
-        List<List<Integer>> members = placements.stream().skip(1).map(Placement::current)
-                .map(voters -> voters.stream().anyMatch(id -> node(id).removed())
-                        ? voters.stream().filter(id -> !node(id).removed()).toList()
-                        : voters)
-                .toList();
-        return new Reply.Routes(version, nodes.stream()
-                .map(node -> new Reply.NodeRoute(node.id(), node.spec().client(), node.keyFloor())).toList(), members);
+        return map(version).routes(version);
     }
 
     /** What a trust root or a profile keeps of the directory at this version. */

@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Endorsements;
 import dev.hawser.directory.Reports;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Batch;
@@ -40,6 +41,7 @@ final class DirectoryDesk {
     private final ShardSet shards;
     private final DirectorySync sync;
     private final ReportRoutes routes;
+    private final Endorsements endorsements;
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
@@ -54,6 +56,7 @@ final class DirectoryDesk {
         this.shards = shards;
         this.sync = sync;
         routes = new ReportRoutes(loop, shards);
+        endorsements = new Endorsements(loop.directory);
         reportsDueAt = loop.now();
     }
 
@@ -83,14 +86,7 @@ final class DirectoryDesk {
         }
         HostedShard shard = shards.get(Shards.DIRECTORY);
         if (shard != null && shard.replica.leads()) {
-            List<Integer> subject = Reports.subjectOf(report.record());
-            if (!takenThisSecond.contains(subject) && loop.directory.wantsReport(report.record())) {
-                takenThisSecond.add(subject);
-                reports.add(report.record());
-            }
-            if (reports.size() == MAX_WAITING_REPORTS) {
-                appendReports();
-            }
+            take(report.record());
         } else if (report.hopsLeft() > 0) {
             int next = report.byMap() ? routes.nextByMap() : routes.nextByPulses();
             if (next != 0) {
@@ -98,6 +94,24 @@ final class DirectoryDesk {
                         report.byMap(), report.record()));
             }
         }
+    }
+
+    private void take(byte[] report) {
+        byte[] certificate = endorsements.add(report);
+        if (certificate != null && isNew(certificate)) {
+            // Clients wait for it before they use a new tenant or node, so it does not wait for company.
+            append(List.of(certificate), _ -> {});
+        } else if (isNew(report)) {
+            reports.add(report);
+        }
+        if (reports.size() == MAX_WAITING_REPORTS) {
+            appendReports();
+        }
+    }
+
+    private boolean isNew(byte[] record) {
+        List<Integer> subject = Reports.subjectOf(record);
+        return !takenThisSecond.contains(subject) && loop.directory.wantsReport(record) && takenThisSecond.add(subject);
     }
 
     private void appendReports() {

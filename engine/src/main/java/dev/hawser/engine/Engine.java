@@ -41,6 +41,7 @@ public final class Engine {
     private final DirectorySync sync;
     private final DirectoryDesk desk;
     private final Lookout lookout;
+    private final Endorser endorser;
     private final Inbound inbound;
     private final Vouching vouching;
     private final Reporter reporter;
@@ -72,6 +73,7 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
         desk = new DirectoryDesk(loop, flusher, shards, sync);
         lookout = new Lookout(loop, flusher, liveness, desk);
+        endorser = new Endorser(loop, flusher, desk);
         inbound = new Inbound(shards, proofs, catchUp, sync, desk);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, liveness, door, lookout);
@@ -99,6 +101,7 @@ public final class Engine {
         door.tick(flusher.diskStillNanos() > failure / 6);
         sync.tick();
         desk.tick();
+        endorser.review();
         pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
@@ -115,6 +118,7 @@ public final class Engine {
     private void directoryAdvanced(Set<Integer> changedShards) {
         shards.reconcile(changedShards);
         desk.answerApplied();
+        endorser.review();
         loop.platform.connect(loop.directory.peersOf(loop.self()));
         loop.platform.directoryChanged();
         long version = loop.directory.version();

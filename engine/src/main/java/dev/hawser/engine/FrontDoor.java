@@ -72,17 +72,15 @@ final class FrontDoor {
 
     private void handle(Request request, boolean waited, Consumer<Reply> reply) {
         String trouble = currency.trouble();
-        long version = directory.version();
-        Credential credential = directory.authenticate(request.key());
-        boolean keyless = Request.Routes.KEYLESS.equals(request);
-        if (trouble != null && !(request instanceof Request.Routes && credential != null && credential.admin())) {
-            reply.accept(
-                    Reply.Failure.of(ErrorCode.UNAVAILABLE,
-                            credential == null && !keyless ? "this node is starting, or is cut off" : trouble));
+        if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
+            reply.accept(answerKeyless(request, trouble));
             return;
         }
-        if (keyless) {
-            reply.accept(directory.routes());
+        long version = directory.version();
+        Credential credential = directory.authenticate(request.key());
+        if (trouble != null) {
+            reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    credential == null ? "this node is starting, or is cut off" : trouble));
             return;
         }
         if (credential == null) {
@@ -98,7 +96,7 @@ final class FrontDoor {
             case Request.Read read -> read.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
-            case Request.Routes _,Request.Call _ -> null;
+            case Request.Routes _,Request.Keyless _,Request.Call _ -> null;
         };
         Tenant tenant = name == null ? null : directory.tenant(name);
         if (!allows(credential, request)) {
@@ -113,6 +111,16 @@ final class FrontDoor {
         }
     }
 
+    /** A proof holds whoever gives it, and nobody takes routes for more than hints. A confirmation must be current. */
+    private Reply answerKeyless(Request request, @Nullable String trouble) {
+        return switch (request) {
+            case Request.ProveRoutes(long knownMap) -> directory.prover().routes(knownMap);
+            case Request.Confirm(long knownMap) ->
+                trouble == null ? directory.prover().confirm(knownMap) : Reply.Failure.of(ErrorCode.UNAVAILABLE, trouble);
+            default -> directory.routes();
+        };
+    }
+
     private static boolean allows(Credential credential, Request request) {
         return switch (request) {
             case Request.Append append -> credential.mayWrite(append.tenant());
@@ -120,7 +128,7 @@ final class FrontDoor {
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
             case Request.Feed feed ->
                 feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
-            case Request.Routes _ -> true;
+            case Request.Routes _,Request.Keyless _ -> true;
             case Request.Call _ -> false;
         };
     }
@@ -149,8 +157,9 @@ final class FrontDoor {
             case Request.Append append -> append(append, Objects.requireNonNull(tenant), version, reply);
             case Request.Read read -> read(read, Objects.requireNonNull(tenant), version, reply);
             case Request.Feed feed -> feed(feed, tenant, version, reply);
-            case Request.Locate _ -> new Reply.Located(Objects.requireNonNull(tenant).shards());
-            case Request.Routes _,Request.Call _ -> directory.routes();
+            case Request.Locate locate ->
+                directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
+            case Request.Routes _,Request.Keyless _,Request.Call _ -> directory.routes();
         };
     }
 

@@ -89,7 +89,8 @@ final class Samples {
         values.addAll(directory.audit().toList());
         values.addAll(List.of(directory.topology(), directory.routes(), new Request.Locate(key, "tenant-1"),
                 new Request.Routes(key), new Request.Call(key, "status", new byte[]{1}),
-                new Reply.Result(new byte[]{2}),
+                new Reply.Result(new byte[]{2}), new Request.ProveRoutes(3), new Request.Confirm(4),
+                directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),
                 new Change.SetQuota("tenant", 4), new Change.RevokeCredential(5), new Change.AddNode(Keys.spec(6)),
                 new Change.IssueCredential(Credential.of(new Id128(7, 8), Access.READ, List.of("tenant"), "label")),

@@ -76,15 +76,19 @@ public final class Proofs {
     /** A checkpoint is made on demand, so it must come from the members and keys in force now. */
     public @Nullable Rejection check(Checkpoint checkpoint) {
         Claim claim = checkpoint.claim();
-        Rejection shortfall = checkMajority(claim.shard(), claim.generation(), checkpoint.seals());
+        return checkCurrent(claim.shard(), claim.generation(), checkpoint.seals(), claim.digest(membership.cluster()));
+    }
+
+    /** Checks that a majority of a generation in force sealed the statement, with keys in force. */
+    public @Nullable Rejection checkCurrent(int shard, int generation, List<Seal> signers, Hash statement) {
+        Rejection shortfall = checkMajority(shard, generation, signers);
         if (shortfall != null) {
             return shortfall;
         }
-        if (claim.generation() < membership.settledGeneration(claim.shard())) {
+        if (generation < membership.settledGeneration(shard)) {
             return Rejection.NOT_MEMBER;
         }
-        Hash statement = claim.digest(membership.cluster());
-        for (Seal seal : checkpoint.seals()) {
+        for (Seal seal : signers) {
             Rejection rejection = isRetired(seal) ? Rejection.RETIRED_KEY : check(seal, statement);
             if (rejection != null) {
                 return rejection;

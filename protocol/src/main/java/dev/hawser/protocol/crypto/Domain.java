@@ -27,6 +27,11 @@ public enum Domain {
     EVENT_KEY("hw1.id"),
     KEY_IN_USE("hw1.in-use"),
     ATTESTATION("hw1.attestation"),
+    CLUSTER_MAP("hw2.map"),
+    DIRECTORY_HEAD("hw2.head"),
+    TENANT_SALT("hw2.tenant-salt"),
+    TENANT_LEAF("hw2.tenant"),
+    TENANT_BRANCH("hw2.tenant-branch"),
     CHECKED("hw1.checked");
     // @formatter:on
 

@@ -1,0 +1,32 @@
+package dev.hawser.engine;
+
+import dev.hawser.directory.Endorsements;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.DirectoryHead;
+
+/** At a member of the directory, seals each new head for the leader, until the head has its certificate. */
+final class Endorser {
+    private final Loop loop;
+    private final Flusher flusher;
+    private final DirectoryDesk desk;
+    private long endorsed = -1;
+    private long repeatAt;
+
+    Endorser(Loop loop, Flusher flusher, DirectoryDesk desk) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.desk = desk;
+    }
+
+    void review() {
+        DirectoryHead head = loop.directory.topology().placement(Shards.DIRECTORY).current().contains(loop.self())
+                ? loop.directory.newestPendingHead()
+                : null;
+        if (head != null && (head.version() != endorsed || loop.now() - repeatAt >= 0)) {
+            endorsed = head.version();
+            repeatAt = loop.now() + loop.settings.failureNanos() / 2;
+            flusher.seal(head.digest(loop.cluster()),
+                    seal -> loop.later(() -> desk.report(Endorsements.report(head, seal))));
+        }
+    }
+}
