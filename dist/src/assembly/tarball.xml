@@ -28,6 +28,25 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
   </fileSets>
+  <!-- Unpacked, so that no start copies them to a temporary folder, which may be mounted noexec. -->
+  <dependencySets>
+    <dependencySet>
+      <includes>
+        <include>software.amazon.cryptools:*</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+      </includes>
+      <useProjectArtifact>false</useProjectArtifact>
+      <outputDirectory>lib/native</outputDirectory>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>**/*.so</include>
+          <include>**/*.dylib</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+  </dependencySets>
   <files>
     <file>
       <source>${project.build.directory}/hawser.jar</source>

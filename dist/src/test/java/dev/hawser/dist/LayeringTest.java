@@ -31,16 +31,17 @@ class LayeringTest {
     /** Each package, and all that it may use. */
     private static final Map<String, String> ARROWS = Map.ofEntries(
             Map.entry("wire", ""),
+            Map.entry("files", ""),
             Map.entry("api", "wire"),
             Map.entry("protocol", "wire api"),
             Map.entry("consensus", "wire api protocol"),
-            Map.entry("storage", "wire api protocol"),
+            Map.entry("storage", "files wire api protocol"),
             Map.entry("directory", "wire api protocol"),
             Map.entry("engine", "wire api protocol consensus storage directory"),
             Map.entry("proof", "wire api protocol storage directory"),
             Map.entry("transport", "wire api"),
-            Map.entry("client", "wire api protocol transport"),
-            Map.entry("node", "wire api protocol storage directory engine proof transport client"));
+            Map.entry("client", "files wire api protocol transport"),
+            Map.entry("node", "files wire api protocol storage directory engine proof transport client"));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
             "dev.hawser.engine.."};

@@ -4,6 +4,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.pki.Authority;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +48,8 @@ public record Bundle(Path folder) {
             throw new IOException(folder + " already holds a node's keys; choose an empty folder");
         }
         String config = configText(cluster, topology.active(), node, settings);
-        Files.createDirectories(folder);
-        Files.createDirectory(bundle.keys(),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        OwnerOnly.createFolders(bundle.keys());
+        OwnerOnly.tighten(folder);
         SecretKeys secrets = SecretKeys.generate();
         KeyRing.save(bundle.keys(), secrets,
                 authority.issue(cluster, node.id(), 1, secrets.publicKeys(), Authority.hostsOf(node)));

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -46,7 +45,6 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     public static NodeConfig load(Path path, int nodesInProcess) throws IOException {
         Path file = path.toAbsolutePath().normalize();
         SettingsFile settings = new SettingsFile(file, "node configuration", NAMES);
-        Function<String, Path> relative = value -> file.resolveSibling(require(!value.isEmpty(), value, "it is empty"));
         long memory = Math.clamp(Runtime.getRuntime().maxMemory() / 2 / nodesInProcess, MIN_MEMORY, 1L << 30);
         return new NodeConfig(file,
                 settings.required("node", value -> number(value, 1, 999_999_999)),
@@ -55,8 +53,8 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.required("listen-peer", NodeConfig::address),
                 settings.required("listen-client", NodeConfig::address),
                 settings.required("listen-http", NodeConfig::address),
-                settings.optional("data", relative, relative.apply("data")),
-                settings.optional("pid-file", relative, relative.apply("node.pid")),
+                settings.path("data", "data"),
+                settings.path("pid-file", "node.pid"),
                 settings.optional("seeds", SettingsFile::addresses, List.of()),
                 settings.optional("memory", NodeConfig::memory, memory),
                 settings.optional("failure-timeout", value -> duration(value, 50),

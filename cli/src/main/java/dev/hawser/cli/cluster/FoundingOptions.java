@@ -4,6 +4,7 @@ import dev.hawser.cli.CliException;
 import dev.hawser.cli.Folders;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.directory.Genesis;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.Shards;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ final class FoundingOptions {
         if (Files.exists(dir) && !Files.isDirectory(dir)) {
             throw CliException.failed(dir + " is a file, not a folder");
         }
-        Files.createDirectories(dir);
+        OwnerOnly.createFolders(dir);
         if (!clusterFiles(dir).isEmpty()) {
             throw CliException.failed(dir + " already holds a cluster's files, such as "
                     + clusterFiles(dir).getFirst().getFileName() + "; choose an empty folder");
@@ -62,7 +63,7 @@ final class FoundingOptions {
     private static List<Path> clusterFiles(Path dir) throws IOException {
         try (Stream<Path> files = Files.list(dir)) {
             return files.filter(file -> String.valueOf(file.getFileName())
-                    .matches("node-[0-9]+|admin\\.profile|ca\\.pem|cluster\\.json|founding")).sorted().toList();
+                    .matches("node-[0-9]+|admin\\.(profile|authority)|ca\\.pem|cluster\\.json|founding")).sorted().toList();
         }
     }
 }

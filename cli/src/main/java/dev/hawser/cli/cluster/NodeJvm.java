@@ -32,6 +32,9 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     private static final int PROCESSES_PER_CORE = 2;
 
     private static final int ROOMY_CORES = 4;
+    /** How the launcher says where the native libraries are. */
+    private static final List<String> NATIVE_LIBRARY_PROPERTIES = List.of("java.library.path",
+            "com.amazon.corretto.crypto.provider.useExternalLib");
 
     static NodeJvm onThisMachine(int nodes, int nodesPerProcess) {
         return new NodeJvm(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
@@ -99,6 +102,9 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                     "-XX:ArchiveRelocationMode=0"));
             // The optimising compiler would take half the machine for minutes, to do the same work in every process.
             command.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dhawser.nativeDigests=true"));
+        }
+        for (String name : NATIVE_LIBRARY_PROPERTIES) {
+            Stream.ofNullable(System.getProperty(name)).forEach(value -> command.add("-D" + name + "=" + value));
         }
         String cache = System.getProperty("hawser.cache");
         if (cache != null) {

@@ -1,6 +1,7 @@
 package dev.hawser.cli.cluster;
 
 import dev.hawser.cli.CliException;
+import dev.hawser.files.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +9,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ final class NodeProcess {
         command.addAll(List.of("node", "run"));
         nodes.forEach(node -> command.addAll(List.of("--config", node.config().toString())));
         LocalNode first = nodes.getFirst();
+        OwnerOnly.open(first.log(), StandardOpenOption.CREATE, StandardOpenOption.APPEND).close();
         File log = first.log().toFile();
         long logStart = log.length();
         ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"))

@@ -3,6 +3,7 @@ package dev.hawser.cli.proofs;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportPage;
@@ -48,11 +49,12 @@ public final class ExportCommand extends HawserCommand {
         ExportChecker checker;
         try (HawserClient client = connect(Duration.ofSeconds(10))) {
             client.locate(tenant);
-            try (FileChannel file = FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.READ,
+            try (FileChannel file = OwnerOnly.open(partial, StandardOpenOption.CREATE, StandardOpenOption.READ,
                     StandardOpenOption.WRITE)) {
                 if (file.tryLock() == null) {
                     throw CliException.failed("another export is writing " + partial);
                 }
+                OwnerOnly.tighten(partial);
                 checker = write(new Exporter(client, tenant), TrustRoot.of(Hash.parse(client.cluster())), file,
                         partial);
                 file.force(true);

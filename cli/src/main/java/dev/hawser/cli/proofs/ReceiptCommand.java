@@ -3,13 +3,13 @@ package dev.hawser.cli.proofs;
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -53,7 +53,7 @@ public final class ReceiptCommand extends HawserCommand {
             if (out == null) {
                 terminal().println(text);
             } else {
-                Files.writeString(out, text + "\n");
+                OwnerOnly.write(out, text + "\n");
                 print(Map.of("file", out.toString(), "version", receipt.version()),
                         "Wrote the receipt for version " + receipt.version() + " to " + out + ".");
             }

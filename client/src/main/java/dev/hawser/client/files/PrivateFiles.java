@@ -1,7 +1,7 @@
 package dev.hawser.client.files;
 
+import dev.hawser.files.Syncs;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,20 +27,12 @@ public final class PrivateFiles {
         } finally {
             Files.deleteIfExists(temporary);
         }
-        syncFolder(folder);
+        Syncs.sync(folder);
     }
 
     public static void delete(Path path) throws IOException {
         if (Files.deleteIfExists(path)) {
-            syncFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
-        }
-    }
-
-    private static void syncFolder(Path folder) throws IOException {
-        if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
-                channel.force(true);
-            }
+            Syncs.sync(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         }
     }
 }

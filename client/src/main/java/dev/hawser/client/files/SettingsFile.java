@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -14,13 +15,34 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A file of {@code name = value} lines and {@code #} comments. Errors name the file, the line and the cause. */
+/**
+ * A file of {@code name = value} lines. A {@code #} at the start of a line or after a blank begins a remark, unless the
+ * value is in quotation marks. Errors name the file, the line and the cause.
+ */
 public final class SettingsFile {
     private static final int MAX_BYTES = 4 << 20;
 
-    private record Line(int number, String name, String value) {}
+    private static final Pattern QUOTED = Pattern.compile("([\"'])(.*?)\\1(?:\\h*#.*)?", Pattern.DOTALL);
+    private static final Pattern REMARK = Pattern.compile("(?:^|\\h)#.*", Pattern.DOTALL);
+    private static final Pattern OUTER_BLANKS = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
+    /** Another syntax's remark, quotation or shell expansion, or a character that cannot be seen. */
+    private static final Pattern DOUBTFUL_PATH = Pattern.compile("^[~=]|[#;$\"'\\p{Pi}\\p{Pf}\\p{C}]|\\h//|,$");
+
+    /** {@code text} is all that follows the equals sign. */
+    private record Line(int number, String name, String text) {
+        boolean isQuoted() {
+            return QUOTED.matcher(text).matches();
+        }
+
+        String value() {
+            Matcher quoted = QUOTED.matcher(text);
+            return quoted.matches() ? quoted.group(2) : trim(REMARK.matcher(text).replaceFirst(""));
+        }
+    }
 
     private final Path path;
     private final List<Line> lines = new ArrayList<>();
@@ -31,12 +53,12 @@ public final class SettingsFile {
         int number = 0;
         for (String raw : text(path, what).lines().toList()) {
             number++;
-            String line = raw.strip();
+            String line = trim(raw);
             if (line.isEmpty() || line.startsWith("#")) {
                 continue;
             }
             int equals = line.indexOf('=');
-            String name = line.substring(0, Math.max(equals, 0)).strip();
+            String name = trim(line.substring(0, Math.max(equals, 0)));
             // Anything else may be part of a secret, so it is not quoted.
             if (!name.matches("[\\p{L}0-9_. -]{1,32}")) {
                 throw error(number, "expected \"name = value\"; is this a " + what + "?");
@@ -45,8 +67,13 @@ public final class SettingsFile {
                 throw error(number,
                         "unknown setting \"" + name + "\"; a " + what + " takes " + String.join(", ", names));
             }
-            lines.add(new Line(number, name, line.substring(equals + 1).strip()));
+            lines.add(new Line(number, name, trim(line.substring(equals + 1))));
         }
+    }
+
+    /** Also of the no-break spaces that come with text from a web page. */
+    private static String trim(String text) {
+        return OUTER_BLANKS.matcher(text.strip()).replaceAll("");
     }
 
     private static String text(Path path, String what) throws IOException {
@@ -100,6 +127,37 @@ public final class SettingsFile {
             throw new IOException(path + ": the setting \"" + name + "\" is missing");
         }
         return values;
+    }
+
+    /**
+     * A path, which starts at this file's folder. Any text is a valid path, and a wrong one makes a new, empty folder, so
+     * one that may not mean what it says is refused.
+     */
+    public Path path(String name, String absent) throws IOException {
+        Path named = optional(name, path::resolveSibling, path.resolveSibling(absent));
+        for (Line line : lines.stream().filter(each -> each.name().equals(name)).toList()) {
+            if (line.value().isEmpty()) {
+                throw error(line.number(), "bad " + name + ": it is empty");
+            }
+            if (!line.text().equals(line.value()) && exists(line.text())) {
+                throw error(line.number(), name + " means " + named + ", but " + path.resolveSibling(line.text())
+                        + " exists; rename that, or put its whole name in quotation marks");
+            }
+            if (!line.isQuoted() && DOUBTFUL_PATH.matcher(line.value()).find() && !exists(line.value())) {
+                throw error(line.number(), "bad " + name + ": " + line.value() + " would be a new path of exactly that"
+                        + " name. Start a remark with \" #\" and write ~ and $ out in full, or put the path in"
+                        + " quotation marks");
+            }
+        }
+        return named;
+    }
+
+    private boolean exists(String name) {
+        try {
+            return Files.exists(path.resolveSibling(name));
+        } catch (InvalidPathException e) {
+            return false;
+        }
     }
 
     /** Parses {@code host:port} addresses separated by commas. */

@@ -1,5 +1,7 @@
 package dev.hawser.storage.disk;
 
+import dev.hawser.files.OwnerOnly;
+import dev.hawser.files.Syncs;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -14,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -51,8 +52,8 @@ public final class FileDisk implements Disk {
             if (Files.exists(path)) {
                 throw new IOException("the data folder " + path + " is a file; move it away or choose another folder");
             }
-            Files.createDirectories(path);
-            syncFolder(Objects.requireNonNull(path.getParent()));
+            OwnerOnly.createFolders(path);
+            Syncs.syncParents(path);
         }
         return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
     }
@@ -108,7 +109,7 @@ public final class FileDisk implements Disk {
         if (access == Access.DIRECT && hasDirectIo) {
             all.add(DirectIo.OPTION);
         }
-        return FileChannel.open(folder.resolve(name), all);
+        return OwnerOnly.open(folder.resolve(name), all.toArray(OpenOption[]::new));
     }
 
     @Override
@@ -154,13 +155,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncFolder() throws IOException {
-        syncFolder(folder);
-    }
-
-    private static void syncFolder(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        Syncs.sync(folder);
     }
 
     @Override

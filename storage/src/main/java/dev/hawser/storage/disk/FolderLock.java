@@ -1,5 +1,6 @@
 package dev.hawser.storage.disk;
 
+import dev.hawser.files.OwnerOnly;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +43,7 @@ final class FolderLock implements Closeable {
         try {
             channel = shared
                     ? FileChannel.open(file, StandardOpenOption.READ)
-                    : FileChannel.open(file, StandardOpenOption.WRITE, StandardOpenOption.CREATE);
+                    : OwnerOnly.open(file, StandardOpenOption.WRITE, StandardOpenOption.CREATE);
             directIo = DirectIo.worksOn(file);
             if (channel.tryLock(0, Long.MAX_VALUE, shared) == null) {
                 throw inUse();
