@@ -8,6 +8,7 @@ import dev.hawser.directory.IssuedKey;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -168,13 +170,25 @@ public final class Engine {
      * It fails with {@link RefusedException} if this replica cannot.
      */
     public CompletableFuture<Checkpoint> checkpoint(int shard, long index) {
-        CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+        return atReplica(shard, (hosted, result) -> hosted.checkpoint(index, result));
+    }
+
+    /**
+     * A committed position that covers all that was committed anywhere before this call, proved as for a fresh read.
+     * It fails with {@link RefusedException} if this replica cannot prove one.
+     */
+    public CompletableFuture<Position> freshCommit(int shard) {
+        return atReplica(shard, HostedShard::freshCommit);
+    }
+
+    private <T> CompletableFuture<T> atReplica(int shard, BiConsumer<HostedShard, CompletableFuture<T>> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         loop.post(() -> {
             HostedShard hosted = shards.get(shard);
             if (hosted == null) {
                 result.completeExceptionally(new RefusedException(shards.misrouted(shard)));
             } else {
-                hosted.checkpoint(index, result);
+                work.accept(hosted, result);
             }
         });
         return result;

@@ -17,6 +17,7 @@ public enum Domain {
     SEAL("hw1.seal"),
     VOTE("hw1.vote"),
     CHECKPOINT("hw1.checkpoint"),
+    END("hw1.end"),
     ENROLMENT("hw1.enrolment"),
     VOUCH("hw1.vouch"),
     ORDER("hw1.order"),
