@@ -55,6 +55,12 @@ public sealed interface Change {
     /** Retires the authorities below {@code floor} now, with every key that they enrolled. */
     record RetireAuthorities(int floor) implements Change {}
 
+    /**
+     * Refuses every later order of the authority that signs this one, and of those before it. The keys that they enrolled
+     * stay valid, so the cluster goes on serving while it takes up its successor's.
+     */
+    record EndOrders() implements Change {}
+
     /** Orders a shard's next generation, if its newest is still {@code replaces}. */
     record Place(int shard, int replaces, List<Integer> voters) implements Change {}
 
@@ -78,6 +84,7 @@ public sealed interface Change {
             case RetireAuthorities c -> out.u8(11).number(c.floor());
             case Place c -> Shards.write(c.shard(), out.u8(12)).number(c.replaces()).numbers(c.voters());
             case Remark c -> out.u8(13).string(c.text());
+            case EndOrders _ -> out.u8(14);
         }
     }
 
@@ -97,6 +104,7 @@ public sealed interface Change {
             case 11 -> new RetireAuthorities(in.smallNumber());
             case 12 -> new Place(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
             case 13 -> new Remark(in.string());
+            case 14 -> new EndOrders();
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -120,6 +128,7 @@ public sealed interface Change {
             case Place c -> "place " + (c.shard() == Shards.DIRECTORY ? "the directory" : "shard " + c.shard())
                     + " on " + c.voters();
             case Remark c -> c.text();
+            case EndOrders _ -> "end this authority's orders";
         };
     }
 }

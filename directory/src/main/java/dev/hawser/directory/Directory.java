@@ -178,6 +178,11 @@ public final class Directory implements Membership {
         return ledger.outcomes.values().sorted(Comparator.comparingLong(Outcome::index));
     }
 
+    /** Every node and credential that an order has added, oldest first. */
+    public Stream<Grant> grants() {
+        return ledger.grants.all();
+    }
+
     /** The shards, the directory's included, in whose settled or later generations the node has a seat. */
     public List<Integer> hostedShards(int node) {
         return topology().hostedShards(node);

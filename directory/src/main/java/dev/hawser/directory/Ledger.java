@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
     final Accounts accounts;
     final Table<Id128, Outcome> outcomes = new Table<>(Outcome::order);
+    final Grants grants = new Grants();
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
     private final Absences absences = new Absences();
     private final Hash cluster;
     private volatile Topology topology;
+    /** The oldest authority that has not ended its own orders. */
+    private volatile int orderFloor;
 
     Ledger(Genesis genesis) {
         accounts = new Accounts(genesis);
@@ -105,7 +108,8 @@ final class Ledger {
                 .signed(Order.digest(cluster, epoch, signed.body()), signed.signature()),
                 () -> "the order is not signed by an authority of this cluster");
         require(epoch >= now.authorityFloor(), () -> "authority " + epoch
-                + " has been retired; use the admin profile that `hawser keys rotate --authority` rewrote");
+                + " has been retired; use the file that `hawser keys rotate --authority` rewrote");
+        require(epoch >= orderFloor, () -> "authority " + epoch + " was reported stolen, and gives no more orders");
         try {
             return WireReader.whole(signed.body(), Order::read);
         } catch (MalformedException e) {
@@ -140,6 +144,8 @@ final class Ledger {
                     case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());
                     case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);
                     case Change.RetireAuthorities c -> placed.retireAuthorities(c.floor(), authority);
+                    case Change.EndOrders _ -> require(placed.result().authorities().size() > authority + 1,
+                            () -> "an authority cannot end its orders before it has a successor");
                     case Change.Place c -> placed.place(c);
                     case Change.Remark _ -> {
                         // The order's outcome is its whole effect.
@@ -150,6 +156,10 @@ final class Ledger {
             return refusal.getMessage();
         }
         accounted.commit();
+        grants.add(index, order.changes());
+        if (order.changes().contains(new Change.EndOrders())) {
+            orderFloor = authority + 1;
+        }
         topology = placed.result();
         return null;
     }

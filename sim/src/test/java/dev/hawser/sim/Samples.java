@@ -97,7 +97,7 @@ final class Samples {
                 new Change.DrainNode(1), Change.RemoveNode.byForce(2), new Change.RestoreNode(3),
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
-                new Change.Remark("remark"),
+                new Change.Remark("remark"), new Change.EndOrders(),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.node.admin;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Genesis;
+import dev.hawser.directory.Grant;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Outcome;
 import dev.hawser.protocol.log.Id128;
@@ -34,6 +35,8 @@ public final class AdminClient {
     static final String TENANTS = "tenants";
     static final String CREDENTIALS = "credentials";
     static final String AUDIT = "audit";
+    static final String GRANTS = "grants";
+    static final String READMIT = "readmit";
     private static final int MANY = 1 << 20;
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -124,6 +127,11 @@ public final class AdminClient {
         client.call(0, ORDER, record);
     }
 
+    /** Submits a small order with no credential, as a locked-out operator must, and returns its index. */
+    public long readmit(byte[] record) {
+        return WireReader.whole(client.withKey("").call(0, READMIT, record), WireReader::number);
+    }
+
     /** Submits an order at each of these nodes, of which only the directory's leader will take it. */
     public CompletableFuture<Answers<byte[]>> offer(Collection<Integer> nodes, byte[] record) {
         HawserClient brief = patientFor(nodes);
@@ -163,6 +171,11 @@ public final class AdminClient {
         return pages(node, AUDIT, Outcome::read, seen -> auditKey(seen.getLast()));
     }
 
+    /** Oldest first. */
+    public List<Grant> grants(int node) {
+        return pages(node, GRANTS, Grant::read, seen -> grantKey(seen.getLast()));
+    }
+
     private <T> List<T> pages(int node, String operation, Function<WireReader, T> readItem,
             Function<List<T>, String> cursor) {
         List<T> items = new ArrayList<>();
@@ -172,6 +185,11 @@ public final class AdminClient {
             page = WireReader.whole(client.call(node, operation, after), in -> in.list(MANY, readItem));
         } while (items.addAll(page));
         return items;
+    }
+
+    static String grantKey(Grant grant) {
+        HexFormat hex = HexFormat.of();
+        return hex.toHexDigits(grant.index()) + hex.toHexDigits(grant.node()) + hex.toHexDigits(grant.credential());
     }
 
     /** Sorts as the log does. */

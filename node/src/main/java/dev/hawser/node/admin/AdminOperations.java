@@ -6,6 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.Grant;
 import dev.hawser.directory.Order;
 import dev.hawser.directory.OrderRefusedException;
 import dev.hawser.directory.Outcome;
@@ -75,6 +76,8 @@ public final class AdminOperations {
                                         .map(each -> new Credential(each.id(), 0, each.access(), each.tenants(),
                                                 each.label())),
                                 Credential::name, Credential::write)));
+        operations.registerForAdmins(AdminClient.GRANTS, operations
+                .onceCurrent((_, call) -> page(call, admin.directory.grants(), AdminClient::grantKey, Grant::write)));
         operations.registerForAdmins(AdminClient.AUDIT,
                 operations.onceCurrent(
                         (_, call) -> page(call, admin.directory.audit(), AdminClient::auditKey, Outcome::write)));
