@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param json whether the payload is one JSON value, which HTTP then returns as {@code data}
  */
 public record Event(String id, String type, byte[] data, boolean json) {
+    /** @throws IllegalArgumentException if the text has half of a surrogate pair, which UTF-8 cannot hold */
     public static Event json(String id, String type, String json) {
-        return new Event(id, type, json.getBytes(StandardCharsets.UTF_8), true);
+        Event event = new Event(id, type, json.getBytes(StandardCharsets.UTF_8), true);
+        // The encoder writes a question mark for it.
+        if (!event.text().equals(json)) {
+            throw new IllegalArgumentException(
+                    "the event's data is not valid Unicode: it has half of a surrogate pair");
+        }
+        return event;
     }
 
     public static Event binary(String id, String type, byte[] data) {
@@ -25,6 +32,19 @@ public record Event(String id, String type, byte[] data, boolean json) {
     /** The payload as UTF-8 text. */
     public String text() {
         return new String(data, StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Whether this is a retry of a stored event. White space around JSON does not count: the command keeps a file's
+     * last line break, and an HTTP body cannot.
+     */
+    public boolean repeats(Event stored) {
+        return equals(stored) || (json && stored.json && id.equals(stored.id) && type.equals(stored.type)
+                && trimmed().equals(stored.trimmed()));
+    }
+
+    private String trimmed() {
+        return new String(data, StandardCharsets.ISO_8859_1).trim();
     }
 
     public void write(WireWriter out) {

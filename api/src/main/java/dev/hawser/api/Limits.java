@@ -1,6 +1,8 @@
 package dev.hawser.api;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sizes that a request must keep to. Clients and nodes check them with the same code. */
@@ -40,8 +42,8 @@ public final class Limits {
                 problem = nameProblem("event type", event.type());
             }
         }
-        if (problem == null && events.size() > 1 && events.stream().map(Event::id).distinct().count() < events.size()) {
-            problem = "two events of this append have the same id";
+        if (problem == null && events.size() > 1) {
+            problem = repeatedId(events);
         }
         if (problem == null && append.stream().startsWith(RESERVED_PREFIX) && !savesPosition(append)) {
             problem = "stream names that start with " + RESERVED_PREFIX + " are reserved; choose another name";
@@ -53,6 +55,16 @@ public final class Limits {
                 ? null
                 : Reply.Failure.of(ErrorCode.TOO_LARGE,
                         "an append holds at most " + APPEND_BYTES + " bytes of data, and this one has " + bytes);
+    }
+
+    private static @Nullable String repeatedId(List<Event> events) {
+        Set<String> seen = new HashSet<>();
+        for (Event event : events) {
+            if (!seen.add(event.id())) {
+                return "two events of this append have the same id, '" + event.id() + "'";
+            }
+        }
+        return null;
     }
 
     private static boolean savesPosition(Request.Append append) {

@@ -1,10 +1,13 @@
 package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.text.JsonText;
 import dev.hawser.wire.WireReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses, before it is sent, a request that no node would take. One bad request must not cost a shared connection. */
@@ -27,7 +30,11 @@ final class Checks {
                     : number("expected version", append.expectedVersion());
             problem = either(problem, name("tenant name", append.tenant()));
             if (problem == null) {
-                return Limits.check(append);
+                Reply.Failure refusal = Limits.check(append);
+                if (refusal != null) {
+                    return refusal;
+                }
+                problem = jsonProblem(append.events());
             }
         } else if (request instanceof Request.Read read) {
             if (read.token() != null && read.token().length() > TEXT_CHARS) {
@@ -49,6 +56,17 @@ final class Checks {
             problem = name("operation", call.operation());
         }
         return problem == null ? null : Reply.Failure.of(ErrorCode.BAD_REQUEST, problem);
+    }
+
+    /** Checked here, as HTTP and the command do, because a node does not parse what comes to its client port. */
+    private static @Nullable String jsonProblem(List<Event> events) {
+        for (Event event : events) {
+            String problem = event.json() ? JsonText.problem(event.data()) : null;
+            if (problem != null) {
+                return "the event '" + event.id() + "' is not valid JSON: " + problem;
+            }
+        }
+        return null;
     }
 
     /** The memory that a request which passed {@link #refusal} holds until it is answered. */

@@ -78,7 +78,7 @@ final class Overlap {
         }
         Event event = draft.events().get(compared);
         long version = batch.firstVersion() + place;
-        if (!event.equals(batch.draft().events().get(place))) {
+        if (!event.repeats(batch.draft().events().get(place))) {
             changed.add(event.id());
         } else if (firstNew < compared) {
             misplace(event, draft.events().get(firstNew).id());

@@ -2,12 +2,12 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.api.Limits;
 import dev.hawser.cli.CliException;
+import dev.hawser.client.text.NotText;
 import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.TenantInfo;
+import dev.hawser.wire.WireReader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ public final class TenantCreate extends AdminCommand {
             List<String> lines = new String(bytes, StandardCharsets.ISO_8859_1).lines().toList();
             for (int i = 0; i < lines.size(); i++) {
                 String where = from + ", line " + (i + 1) + ": ";
-                String line = decode(lines.get(i), where).replaceFirst("^\uFEFF", "").strip();
+                String line = decode(lines.get(i), where, bytes).replaceFirst("^\uFEFF", "").strip();
                 if (!line.isEmpty()) {
                     // A spreadsheet quotes a cell that holds a comma or a quotation mark.
                     add(names,
@@ -106,13 +106,12 @@ public final class TenantCreate extends AdminCommand {
         return names;
     }
 
-    private static String decode(String line, String where) {
-        try {
-            return StandardCharsets.UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(line.getBytes(StandardCharsets.ISO_8859_1))).toString();
-        } catch (CharacterCodingException e) {
-            throw CliException.usage(where + "this is not UTF-8; save the file as UTF-8");
+    private static String decode(String line, String where, byte[] file) {
+        String text = WireReader.utf8(line.getBytes(StandardCharsets.ISO_8859_1));
+        if (text == null || NotText.isWide(file)) {
+            throw CliException.usage(where + "this is " + NotText.cause(file));
         }
+        return text;
     }
 
     private static void add(Set<String> names, String name, String where) {

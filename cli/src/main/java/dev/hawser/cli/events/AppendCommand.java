@@ -10,9 +10,12 @@ import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.OutcomeUnknownException;
+import dev.hawser.client.text.ByteOrderMark;
+import dev.hawser.client.text.JsonText;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +35,11 @@ public final class AppendCommand extends HawserCommand {
     @Parameters(index = "1", paramLabel = "STREAM", description = "The stream's name. It need not exist yet.")
     String stream = "";
 
-    @Option(names = "--id", paramLabel = "ID", description = "The event's id. A repeat with the same id writes nothing (default: a new id).")
+    @Option(names = "--id", paramLabel = "ID", preprocessor = AnyText.class, description = "The event's id. A repeat with the same id writes nothing (default: a new id).")
     @Nullable
     String id;
 
-    @Option(names = "--type", paramLabel = "TYPE", description = "The event's type (default: none).")
+    @Option(names = "--type", paramLabel = "TYPE", preprocessor = AnyText.class, description = "The event's type (default: none).")
     String type = "";
 
     @Option(names = "--expect", paramLabel = "V", description = "Append only if the stream is at version V; 0 is empty.")
@@ -75,8 +78,9 @@ public final class AppendCommand extends HawserCommand {
 
     private Event event() throws IOException {
         terminal().progress("reading the event from standard input");
-        byte[] data = terminal().in().readNBytes(Limits.APPEND_BYTES + 1);
-        if (data.length > Limits.APPEND_BYTES) {
+        byte[] data = terminal().in().readNBytes(Limits.APPEND_BYTES + ByteOrderMark.BYTES + 1);
+        byte[] value = format == Format.BINARY ? data : Arrays.copyOfRange(data, ByteOrderMark.end(data), data.length);
+        if (value.length > Limits.APPEND_BYTES) {
             throw CliException.of(ErrorCode.TOO_LARGE,
                     "the event is too large: an append holds at most " + Limits.APPEND_BYTES + " bytes of data");
         }
@@ -88,11 +92,9 @@ public final class AppendCommand extends HawserCommand {
             throw CliException.usage("standard input is empty; pipe the event in, or pass --format binary"
                     + " for an event without data");
         }
-        String text = WireReader.utf8(data);
-        String value = text != null && text.startsWith("\uFEFF") ? text.substring(1) : text;
-        String problem = value == null ? "it is not UTF-8" : Payloads.jsonProblem(value);
-        if (value != null && problem == null) {
-            return Event.json(eventId, type, value);
+        String problem = JsonText.problem(value);
+        if (problem == null) {
+            return new Event(eventId, type, value, true);
         }
         // An event cannot be taken back, so what looks like a slip in JSON is not stored as bytes unasked.
         if (format == Format.JSON || Payloads.beginsLikeJson(data)) {

@@ -39,7 +39,8 @@ class InventoryTest {
             a,z                              | line 1: the first row must be a header
             host,zone,node                   | line 1: unknown column "node"
             host,zone                        | names no machine
-            host,zone//a,z/b                 | line 4: the zone is empty
+            host,zone//a,z/b                 | line 4: expected 2 fields, and found 1
+            host,zone/a,                     | line 2: the zone is empty
             host,zone/a,z,2                  | line 2: "2" is under no column
             host,zone/a:7400,z               | line 2: "a:7400" is not a host name
             host,zone,nodes/a,z,two          | line 2: nodes must be a whole number

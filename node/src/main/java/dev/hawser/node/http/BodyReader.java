@@ -1,14 +1,13 @@
 package dev.hawser.node.http;
 
-import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
-import dev.hawser.wire.WireReader;
+import dev.hawser.client.text.ByteOrderMark;
+import dev.hawser.client.text.JsonText;
+import dev.hawser.client.text.NotText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a JSON request body strictly. Each refusal gives the line, the column and the cause. */
 final class BodyReader {
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    /** Data is inside the body, its events and one event. */
+    private static final JsonText.Parsers PARSERS = new JsonText.Parsers(3);
 
     interface Shape<T> {
         T read(BodyReader body) throws IOException;
@@ -68,12 +68,12 @@ final class BodyReader {
     }
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
-        if (WireReader.utf8(bytes) == null) {
-            throw Problem.badRequest("the body is not UTF-8; save it as UTF-8, and put binary data in data_base64");
+        String notText = NotText.problem(bytes);
+        if (notText != null) {
+            throw Problem.badRequest("the body is " + notText);
         }
-        int mark = BYTE_ORDER_MARK.length;
-        int start = bytes.length >= mark && Arrays.equals(bytes, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
-        try (JsonParser parser = Json.parser(bytes, start)) {
+        int start = ByteOrderMark.end(bytes);
+        try (JsonParser parser = PARSERS.of(bytes, start)) {
             BodyReader body = new BodyReader(bytes, start, parser);
             if (parser.nextToken() == null) {
                 throw Problem.badRequest("the body is empty; send a JSON object");
@@ -83,12 +83,8 @@ final class BodyReader {
                 throw body.refuse("more follows the body's closing brace; send one JSON object");
             }
             return value;
-        } catch (StreamConstraintsException e) {
-            throw Problem.badRequest("the body exceeds a limit of the JSON parser, such as " + Json.MAX_DEPTH
-                    + " levels of nesting; send this payload as data_base64");
         } catch (JsonProcessingException e) {
-            String cause = e instanceof JsonEOFException ? "it ends too early" : e.getOriginalMessage();
-            throw Problem.badRequest(place(e.getLocation()) + "the body is not valid JSON: " + withoutAdvice(cause));
+            throw Problem.badRequest(PARSERS.explain(bytes, start, e, "the body is not valid JSON: "));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -141,7 +137,7 @@ final class BodyReader {
     }
 
     Problem refuse(String cause) {
-        return Problem.badRequest(place(parser.currentTokenLocation()) + cause);
+        return Problem.badRequest(JsonText.place(parser.currentTokenLocation()) + cause);
     }
 
     private void require(boolean met, String what, String wanted) {
@@ -155,15 +151,5 @@ final class BodyReader {
                 default -> parser.currentToken().asString();
             });
         }
-    }
-
-    private static String place(@Nullable JsonLocation location) {
-        return location == null ? "" : "line " + location.getLineNr() + ", column " + location.getColumnNr() + ": ";
-    }
-
-    /** Jackson's messages end by naming its own settings, which a caller cannot change. */
-    private static String withoutAdvice(String message) {
-        return message
-                .replaceFirst("(?s)(: enable `| \\((not recognized as one|consider enabling|for \\w+ starting)).*", "");
     }
 }

@@ -3,7 +3,7 @@ package dev.hawser.node.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.wire.WireReader;
+import dev.hawser.client.text.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,13 +28,16 @@ public final class EventJson {
         /** For server-sent events: a line break starts a new data line, so none can start another field. */
         DATA_LINES;
 
-        String applyTo(String json) {
-            if (this == KEPT || (json.indexOf('\n') < 0 && json.indexOf('\r') < 0 && json.indexOf('\t') < 0)) {
-                return json;
+        byte[] applyTo(byte[] data) {
+            if (this == KEPT) {
+                return data;
             }
-            return this == SPACES
+            // Latin-1 keeps every byte.
+            String json = new String(data, StandardCharsets.ISO_8859_1);
+            String shown = this == SPACES
                     ? json.replace('\n', ' ').replace('\r', ' ').replace('\t', ' ')
                     : json.replace("\r\n", "\n").replace('\r', '\n').replace("\n", "\ndata: ");
+            return shown.equals(json) ? data : shown.getBytes(StandardCharsets.ISO_8859_1);
         }
     }
 
@@ -123,13 +126,11 @@ public final class EventJson {
         json.writeStringField("id", event.id());
         json.writeStringField("type", event.type());
         json.writeStringField("time", Instant.ofEpochMilli(stored.timeMillis()).toString());
-        // The flag is only the writer's claim: a Java client can set it on any bytes.
-        String text = event.json() ? WireReader.utf8(event.data()) : null;
-        if (text != null && Json.isValue(event.data())) {
+        // The flag is only the writer's claim: nodes do not parse what comes to the client port.
+        if (event.json() && JsonText.problem(event.data()) == null) {
             json.writeFieldName("data");
             json.writeRawValue("");
-            String shown = breaks.applyTo(text);
-            raw(shown.equals(text) ? event.data() : shown.getBytes(StandardCharsets.UTF_8));
+            raw(breaks.applyTo(event.data()));
         } else {
             byte[] base64 = Base64.getEncoder().encode(event.data());
             json.writeFieldName("data_base64");

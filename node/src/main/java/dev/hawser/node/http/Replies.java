@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -11,12 +12,30 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 
 /** Turns a {@link Response} into Netty's messages. */
 final class Replies {
+    private record Stamp(long second, AsciiString text) {}
+
+    private static volatile Stamp stamp = new Stamp(-1, AsciiString.EMPTY_STRING);
+
     private Replies() {}
+
+    /** The value of a {@code Date} header, which is formatted once a second. */
+    private static AsciiString now() {
+        long second = System.currentTimeMillis() / 1000;
+        Stamp last = stamp;
+        if (last.second != second) {
+            last = new Stamp(second, AsciiString.of(DateFormatter.format(Date.from(Instant.ofEpochSecond(second)))));
+            stamp = last;
+        }
+        return last.text;
+    }
 
     static HttpResponse whole(Response response, boolean keepAlive, ByteBufAllocator allocator) {
         ByteBuf body = join(response.body(), allocator);
@@ -46,7 +65,7 @@ final class Replies {
     }
 
     private static HttpResponse describe(HttpResponse message, Response response, boolean keepAlive) {
-        message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        message.headers().set(HttpHeaderNames.DATE, now()).set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set("x-content-type-options", "nosniff")
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");

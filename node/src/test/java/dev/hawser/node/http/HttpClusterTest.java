@@ -64,7 +64,7 @@ class HttpClusterTest {
             assertEquals(201, first.status(), first.body());
             Answer repeat = cluster.post(node % NODES + 1, key, path, body);
             assertEquals(200, repeat.status());
-            assertEquals(first.body().replace("false", "true"), repeat.body());
+            assertEquals(first.body().replace("false,\"written\":1", "true,\"written\":0"), repeat.body());
 
             Answer read = cluster.get(node, key, path + "?direction=backward&limit=1&token=" + first.text("token"));
             assertEquals(node, read.json().at("/events/0/version").asInt(), read.body());

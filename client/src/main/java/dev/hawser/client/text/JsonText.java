@@ -1,0 +1,119 @@
+package dev.hawser.client.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What counts as an event's JSON. The Java client, the command and HTTP all go by this, in and out. */
+public final class JsonText {
+    public static final int MAX_DEPTH = 1000;
+
+    /** Jackson's messages speak of its own settings, which a user cannot change. The first that matches is used. */
+    private static final List<Map.Entry<Pattern, String>> WORDINGS = List.of(
+            wording("Unexpected end-of-input.*", "it ends too early"),
+            wording("Document nesting depth.*", "an event's data may nest at most " + MAX_DEPTH + " levels deep"),
+            wording("Non-standard token '(.*?)'.*", "JSON has no number $1; write it as a string, or as null"),
+            wording("Unrecognized token '(.*?)': was expecting.*",
+                    "$1 is not a JSON value; text needs double quotes, and true, false and null are in lower case"),
+            wording("Unexpected character \\('([\\]}])'.*(start field name|expected a (valid )?value).*",
+                    "a name or a value is missing before $1; is there a comma too many?"),
+            wording("Unexpected character \\('/'.*", "JSON has no comments"),
+            wording("Unexpected character \\('(['\u2018\u201c])'.*", "JSON quotes with \", not with $1"),
+            wording("Unexpected character \\('\uFEFF'.*", "a byte-order mark is not part of a JSON value"),
+            wording("(.*?)(: enable `| \\((consider enabling|start marker|for \\w+ starting)).*", "$1"));
+
+    /** Parses one text whose events' data is so many levels down. */
+    public static final class Parsers {
+        private final JsonFactory factory;
+
+        public Parsers(int levelsAboveData) {
+            // The size of the input bounds every token.
+            factory = JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION)
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH + levelsAboveData)
+                            .maxNameLength(Integer.MAX_VALUE).maxNumberLength(Integer.MAX_VALUE).build())
+                    .build();
+        }
+
+        /** The bytes must be known to be UTF-8: Jackson lets overlong forms through. */
+        public JsonParser of(byte[] bytes, int start) throws IOException {
+            // A factory remembers the keys that its parsers saw. Callers choose those, so each parser gets its own.
+            return factory.copy().createParser(bytes, start, bytes.length - start);
+        }
+
+        /** The place and the cause of a failure to parse these bytes, in a user's words after {@code lead}. */
+        public String explain(byte[] bytes, int start, JsonProcessingException failure, String lead) {
+            // The parser of bytes takes a stray character for bad UTF-8, and counts columns in bytes.
+            try (JsonParser parser = factory.copy()
+                    .createParser(new String(bytes, start, bytes.length - start, StandardCharsets.UTF_8))) {
+                skipOneValue(parser);
+                return describe(failure, lead);
+            } catch (JsonProcessingException again) {
+                return describe(again, lead);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static final Parsers DATA = new Parsers(0);
+
+    private JsonText() {}
+
+    /** Why the bytes are not exactly one JSON value in UTF-8, or null if they are. */
+    public static @Nullable String problem(byte[] data) {
+        String notText = NotText.problem(data);
+        if (notText != null) {
+            return "it is " + notText;
+        }
+        try (JsonParser parser = DATA.of(data, 0)) {
+            return skipOneValue(parser) ? null : "it is empty";
+        } catch (JsonProcessingException e) {
+            return DATA.explain(data, 0, e, "");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns false if there is none. */
+    private static boolean skipOneValue(JsonParser parser) throws IOException {
+        if (parser.nextToken() == null) {
+            return false;
+        }
+        if (parser.skipChildren().nextToken() != null) {
+            throw new JsonParseException(parser, "a second value follows the first", parser.currentTokenLocation());
+        }
+        return true;
+    }
+
+    /** Begins a message about a place in the text. */
+    public static String place(@Nullable JsonLocation location) {
+        return location == null ? "" : "line " + location.getLineNr() + ", column " + location.getColumnNr() + ": ";
+    }
+
+    private static String describe(JsonProcessingException failure, String lead) {
+        String cause = failure.getOriginalMessage();
+        for (Map.Entry<Pattern, String> wording : WORDINGS) {
+            Matcher matcher = wording.getKey().matcher(cause);
+            if (matcher.matches()) {
+                return place(failure.getLocation()) + lead + matcher.replaceFirst(wording.getValue());
+            }
+        }
+        return place(failure.getLocation()) + lead + cause;
+    }
+
+    private static Map.Entry<Pattern, String> wording(String jacksons, String ours) {
+        return Map.entry(Pattern.compile(jacksons, Pattern.DOTALL), ours);
+    }
+}
