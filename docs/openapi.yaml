@@ -29,7 +29,7 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Appended'}
         '200':
-          description: A repeat; this is the first result.
+          description: Every event was already there; this is the first result of the last one.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Appended'}
@@ -245,11 +245,12 @@ components:
         data_base64: {type: string, contentEncoding: base64}
     Appended:
       type: object
-      required: [version, token, duplicate]
+      required: [version, token, duplicate, written]
       properties:
         version: {$ref: '#/components/schemas/Version'}
         token: {type: string}
         duplicate: {type: boolean}
+        written: {type: integer, minimum: 0, description: How many of the events this request added.}
     Event:
       type: object
       required: [version, id, type, time]
