@@ -1,7 +1,7 @@
 /*
- * Preloaded into the nodes of a benchmark's cluster. The file $TROUBLE holds "PID MILLIS PORT". In that process, each
- * sync and each synced write takes MILLIS longer; and unless PORT is 0, all bytes to and from the peer ports of a
- * five-node cluster that starts at PORT vanish. While the file starts with a space, calls are only passed on.
+ * Preloaded into the nodes of a benchmark's cluster. The file $TROUBLE holds "PID MILLIS PORT". In that process, or in all
+ * if PID is 0, each sync and each synced write takes MILLIS longer; and unless PORT is 0, all bytes to and from the peer
+ * ports of a five-node cluster that starts at PORT vanish. While the file starts with a space, calls are only passed on.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -30,7 +30,8 @@ __attribute__((constructor)) static void start(void) {
 
 static struct trouble trouble(void) {
     struct trouble now;
-    int mine = *control != ' ' && sscanf(control, "%d %d %d", &now.pid, &now.millis, &now.port) == 3 && now.pid == getpid();
+    int mine = *control != ' ' && sscanf(control, "%d %d %d", &now.pid, &now.millis, &now.port) == 3
+        && (!now.pid || now.pid == getpid());
     return mine ? now : (struct trouble){0};
 }
 

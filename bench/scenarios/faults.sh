@@ -15,6 +15,18 @@ scenario_kill() {
     await hawser status --check
 }
 
+# Every node's syncs have taken 20 ms longer for three seconds when node 5 is killed.
+scenario_kill_on_slow_disks() {
+    troubled_load
+    at 1
+    trouble 20 0 0
+    at 4
+    kill_node 5
+    report main
+    LD_PRELOAD=$work/trouble.so TROUBLE=$work/trouble start_node 5
+    mend
+}
+
 # The node wakes within the measured time, so its return counts too.
 scenario_freeze() {
     half_load
@@ -116,8 +128,8 @@ troubled_load() {
     standard_load main "${rate:-$half}"
 }
 
-# trouble MILLIS PORT
-trouble() { printf '%-63s\n' "$(pid_of 5) $1 $2" 1<>"$work/trouble"; }
+# trouble MILLIS PORT [PID]
+trouble() { printf '%-63s\n' "${3:-$(pid_of 5)} $1 $2" 1<>"$work/trouble"; }
 
 mend() {
     printf '%63s\n' 1<>"$work/trouble"

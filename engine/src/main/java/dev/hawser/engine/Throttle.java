@@ -5,7 +5,8 @@ import dev.hawser.api.Limits;
 /**
  * Sets how many bytes of appends a node takes on at once, from how long they take. A burst, a pause or a failover
  * makes some appends slow for a moment, and they should wait. Only overload makes even the quickest one slow for
- * many periods running; a longer queue would then serve no more, and only make every tenant wait.
+ * many periods running; a longer queue would then serve no more, and only make every tenant wait. A slow disk
+ * delays every append too, but builds no queue, and a limit that was cut for it would refuse the next failover's retries.
  */
 final class Throttle {
     private static final long PERIOD_NANOS = 100_000_000;
@@ -68,15 +69,19 @@ final class Throttle {
         return limit;
     }
 
+    /** One tenant alone fills only a quarter of the limit. */
+    private boolean isNearlyFull(long bytesInFlight) {
+        return bytesInFlight > limit / 5;
+    }
+
     private void review(long bytesInFlight) {
         quickestOfAge = Math.min(quickestOfAge, quickest);
         long queued = quickest == Long.MAX_VALUE ? 0 : quickest - Math.min(quickestOfAge, quickestOfLastAge);
-        slowPeriods = queued > toleranceNanos ? slowPeriods + 1 : 0;
-        if (slowPeriods >= SLOW_PERIODS) {
-            // One tenant alone fills only a quarter of the limit.
-            limit = Math.max(LEAST_BYTES, Math.min(limit, 4 * bytesInFlight) * 2 / 3);
-        } else if (slowPeriods == 0) {
+        if (queued <= toleranceNanos) {
+            slowPeriods = 0;
             limit = Math.min(mostBytes, limit + limit / 16);
+        } else if (isNearlyFull(bytesInFlight) && ++slowPeriods >= SLOW_PERIODS) {
+            limit = Math.max(LEAST_BYTES, Math.min(limit, 4 * bytesInFlight) * 2 / 3);
         }
         quickest = Long.MAX_VALUE;
         appendsAreLate = lateAppends > Math.max(1, appends / 20);

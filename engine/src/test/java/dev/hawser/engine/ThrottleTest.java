@@ -35,6 +35,17 @@ class ThrottleTest {
     }
 
     @Test
+    void slowAppendsWithNoQueueLeaveRoomForAFailover() {
+        pass(5, 3);
+        for (int period = 0; period < 40; period++) {
+            throttle.served(30 * MILLI);
+            now += 100 * MILLI;
+            assertEquals(most, throttle.limit(now, 500 << 10));
+        }
+        assertEquals(most, pass(8, 400));
+    }
+
+    @Test
     void aStandingQueueIsCutAndTheLimitReturnsAfterIt() {
         pass(5, 3);
         assertTrue(pass(20, 200) < most / 8);
