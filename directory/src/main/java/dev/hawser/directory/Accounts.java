@@ -90,7 +90,7 @@ final class Accounts {
 
         private boolean hasAdmin() {
             return Stream.concat(newCredentials.values().stream(),
-                    credentials.values().filter(each -> !newCredentials.containsKey(each.id())))
+                    credentials.values().stream().filter(each -> !newCredentials.containsKey(each.id())))
                     .anyMatch(Credential::admin);
         }
 

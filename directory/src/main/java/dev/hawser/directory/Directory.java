@@ -18,7 +18,6 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Handover;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -144,8 +143,8 @@ public final class Directory implements Membership {
         return ledger.accounts.tenants.get(name);
     }
 
-    /** In no particular order. */
-    public Stream<Tenant> tenants() {
+    /** Oldest first. */
+    public List<Tenant> tenants() {
         return ledger.accounts.tenants.values();
     }
 
@@ -153,8 +152,8 @@ public final class Directory implements Membership {
         return ledger.accounts.tenants.size();
     }
 
-    /** In no particular order, revoked ones included. */
-    public Stream<Credential> credentials() {
+    /** Oldest first, revoked ones included. */
+    public List<Credential> credentials() {
         return ledger.accounts.credentials.values();
     }
 
@@ -174,12 +173,12 @@ public final class Directory implements Membership {
     }
 
     /** Every order so far, oldest first. */
-    public Stream<Outcome> audit() {
-        return ledger.outcomes.values().sorted(Comparator.comparingLong(Outcome::index));
+    public List<Outcome> audit() {
+        return ledger.outcomes.values();
     }
 
     /** Every node and credential that an order has added, oldest first. */
-    public Stream<Grant> grants() {
+    public List<Grant> grants() {
         return ledger.grants.all();
     }
 

@@ -1,17 +1,25 @@
 package dev.hawser.directory;
 
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Every {@link Grant}, at eight bytes for each credential of a bulk order. One thread adds; any thread reads. */
 final class Grants {
-    private record OfOrder(long index, int[] nodes, long[] credentials) {}
+    private record OfOrder(long index, int[] nodes, long[] credentials) {
+        Grant grant(int place) {
+            return place < nodes.length
+                    ? new Grant(index, nodes[place], 0)
+                    : new Grant(index, 0, credentials[place - nodes.length]);
+        }
+    }
 
-    private final Queue<OfOrder> orders = new ConcurrentLinkedQueue<>();
+    /** By the number of grants before them. */
+    private final NavigableMap<Integer, OfOrder> orders = new ConcurrentSkipListMap<>();
+    private final AtomicInteger size = new AtomicInteger();
 
     void add(long index, List<Change> applied) {
         int[] nodes = applied.stream().filter(Change.AddNode.class::isInstance)
@@ -19,13 +27,15 @@ final class Grants {
         long[] credentials = applied.stream().filter(Change.IssueCredential.class::isInstance)
                 .mapToLong(change -> ((Change.IssueCredential) change).credential().id()).toArray();
         if (nodes.length + credentials.length > 0) {
-            orders.add(new OfOrder(index, nodes, credentials));
+            orders.put(size.get(), new OfOrder(index, nodes, credentials));
+            size.addAndGet(nodes.length + credentials.length);
         }
     }
 
-    Stream<Grant> all() {
-        return orders.stream().flatMap(order -> Stream.concat(
-                IntStream.of(order.nodes).mapToObj(node -> new Grant(order.index, node, 0)),
-                LongStream.of(order.credentials).mapToObj(id -> new Grant(order.index, 0, id))));
+    List<Grant> all() {
+        return new ListView<>(size.get(), place -> {
+            Map.Entry<Integer, OfOrder> order = Objects.requireNonNull(orders.floorEntry(place));
+            return order.getValue().grant(place - order.getKey());
+        });
     }
 }

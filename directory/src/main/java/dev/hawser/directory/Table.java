@@ -1,11 +1,11 @@
 package dev.hawser.directory;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,8 @@ final class Table<K, V> {
 
     private final Function<V, K> keyOf;
     private volatile Slots<V> slots = new Slots<>(16);
+    /** Each key's first value, in the order of adding. It is written before {@link #size}, and read after it. */
+    private volatile AtomicReferenceArray<V> added = new AtomicReferenceArray<>(16);
     private final AtomicInteger size = new AtomicInteger();
 
     Table(Function<V, K> keyOf) {
@@ -38,10 +40,16 @@ final class Table<K, V> {
     void put(V value) {
         if (size.get() >= slots.values.length() / 3 * 2) {
             Slots<V> larger = new Slots<>(slots.values.length() * 2);
-            values().forEach(each -> store(larger, each));
+            AtomicReferenceArray<V> longer = new AtomicReferenceArray<>(larger.values.length() / 3 * 2);
+            for (int place = 0; place < size.get(); place++) {
+                longer.set(place, latest(place));
+                store(larger, longer.get(place));
+            }
             slots = larger;
+            added = longer;
         }
         if (store(slots, value)) {
+            added.set(size.get(), value);
             size.incrementAndGet();
         }
     }
@@ -50,9 +58,13 @@ final class Table<K, V> {
         return size.get();
     }
 
-    Stream<V> values() {
-        AtomicReferenceArray<@Nullable V> seen = slots.values;
-        return IntStream.range(0, seen.length()).boxed().flatMap(slot -> Stream.ofNullable(seen.get(slot)));
+    /** The values of the keys that are there now, in the order in which those were added. */
+    List<V> values() {
+        return new ListView<>(size.get(), this::latest);
+    }
+
+    private V latest(int place) {
+        return Objects.requireNonNull(get(keyOf.apply(added.get(place))));
     }
 
     /** Returns whether the key was new. */

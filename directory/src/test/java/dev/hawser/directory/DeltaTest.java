@@ -116,6 +116,6 @@ class DeltaTest {
             long version = directory.version();
             assertTrue(version == 0 || directory.tenant("t" + version) != null);
         } while (!writer.isDone());
-        assertEquals(2000, directory.tenants().count());
+        assertEquals(2000, directory.tenants().size());
     }
 }

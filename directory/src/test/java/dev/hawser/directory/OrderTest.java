@@ -44,7 +44,7 @@ class OrderTest {
         assertNull(cluster.run(cluster.tenant("b", 1)));
         assertEquals(0, directory.tenant("b").shards().first());
         assertEquals(List.of("ada: create tenant a and 1 more; remove node 1 by force", "ada: create tenant b"),
-                directory.audit().map(line -> line.actor() + ": " + line.summary()).toList());
+                directory.audit().stream().map(line -> line.actor() + ": " + line.summary()).toList());
     }
 
     @Test

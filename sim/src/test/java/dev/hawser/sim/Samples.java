@@ -86,7 +86,7 @@ final class Samples {
     private void addWhatOnlyOperatorsSend() {
         Directory directory = world.history.directory();
         String key = world.keys.adminKey();
-        values.addAll(directory.audit().toList());
+        values.addAll(directory.audit());
         values.addAll(List.of(directory.topology(), directory.routes(), new Request.Locate(key, "tenant-1"),
                 new Request.Routes(key), new Request.Call(key, "status", new byte[]{1}),
                 new Reply.Result(new byte[]{2}), new Request.ProveRoutes(3), new Request.Confirm(4),

@@ -12,9 +12,8 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HexFormat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,6 @@ public final class AdminClient {
     static final String AUDIT = "audit";
     static final String GRANTS = "grants";
     static final String READMIT = "readmit";
-    private static final int MANY = 1 << 20;
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
@@ -158,42 +156,26 @@ public final class AdminClient {
 
     /** By name. */
     public List<TenantInfo> tenants(int node) {
-        return pages(node, TENANTS, TenantInfo::read, seen -> seen.getLast().name());
+        return list(node, TENANTS, TenantInfo::read).stream().sorted(Comparator.comparing(TenantInfo::name)).toList();
     }
 
     /** By name, and without the halves of their hashes that are not their names. */
     public List<Credential> credentials(int node) {
-        return pages(node, CREDENTIALS, Credential::read, seen -> seen.getLast().name());
+        return list(node, CREDENTIALS, Credential::read).stream()
+                .sorted(Comparator.comparing(Credential::id, Long::compareUnsigned)).toList();
     }
 
     /** Oldest first. */
     public List<Outcome> audit(int node) {
-        return pages(node, AUDIT, Outcome::read, seen -> auditKey(seen.getLast()));
+        return list(node, AUDIT, Outcome::read);
     }
 
     /** Oldest first. */
     public List<Grant> grants(int node) {
-        return pages(node, GRANTS, Grant::read, seen -> grantKey(seen.getLast()));
+        return list(node, GRANTS, Grant::read);
     }
 
-    private <T> List<T> pages(int node, String operation, Function<WireReader, T> readItem,
-            Function<List<T>, String> cursor) {
-        List<T> items = new ArrayList<>();
-        List<T> page;
-        do {
-            byte[] after = new WireWriter().string(items.isEmpty() ? "" : cursor.apply(items)).toBytes();
-            page = WireReader.whole(client.call(node, operation, after), in -> in.list(MANY, readItem));
-        } while (items.addAll(page));
-        return items;
-    }
-
-    static String grantKey(Grant grant) {
-        HexFormat hex = HexFormat.of();
-        return hex.toHexDigits(grant.index()) + hex.toHexDigits(grant.node()) + hex.toHexDigits(grant.credential());
-    }
-
-    /** Sorts as the log does. */
-    static String auditKey(Outcome outcome) {
-        return HexFormat.of().toHexDigits(outcome.index()) + HexFormat.of().toHexDigits(outcome.order().high());
+    private <T> List<T> list(int node, String operation, Function<WireReader, T> readItem) {
+        return Listings.fetch(request -> client.call(node, operation, request), readItem);
     }
 }

@@ -3,7 +3,6 @@ package dev.hawser.node.admin;
 import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.api.Request;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Grant;
@@ -28,12 +27,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
 public final class AdminOperations {
-    private static final int PAGE_ITEMS = 8192;
     private static final long LONGEST_PAUSE_MILLIS = 512;
     private static final String CLIENT_PORT_UNREACHABLE = "most of its peers get no answer from this node's client"
             + " port, so it leads only where no other member can; check `listen-client`, and any firewall between nodes";
@@ -65,22 +63,15 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
-        operations.registerForAdmins(AdminClient.TENANTS,
-                operations.onceCurrent((_, call) -> page(call, admin.directory.tenants()
-                        .map(tenant -> new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond())),
-                        TenantInfo::name, TenantInfo::write)));
-        operations
-                .registerForAdmins(
-                        AdminClient.CREDENTIALS, operations.onceCurrent((_, call) -> page(
-                                call, admin.directory.credentials()
-                                        .map(each -> new Credential(each.id(), 0, each.access(), each.tenants(),
-                                                each.label())),
-                                Credential::name, Credential::write)));
-        operations.registerForAdmins(AdminClient.GRANTS, operations
-                .onceCurrent((_, call) -> page(call, admin.directory.grants(), AdminClient::grantKey, Grant::write)));
+        operations.registerForAdmins(AdminClient.TENANTS, operations.onceCurrent(listing(admin.directory::tenants,
+                (each, out) -> new TenantInfo(each.name(), each.shards(), each.bytesPerSecond()).write(out))));
+        operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
+                admin.directory::credentials,
+                (each, out) -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label()).write(out))));
+        operations.registerForAdmins(AdminClient.GRANTS,
+                operations.onceCurrent(listing(admin.directory::grants, Grant::write)));
         operations.registerForAdmins(AdminClient.AUDIT,
-                operations.onceCurrent(
-                        (_, call) -> page(call, admin.directory.audit(), AdminClient::auditKey, Outcome::write)));
+                operations.onceCurrent(listing(admin.directory::audit, Outcome::write)));
     }
 
     private NodeStatus status() throws InterruptedException, ExecutionException {
@@ -148,14 +139,8 @@ public final class AdminOperations {
         return engine.vouch(WireReader.whole(body, Vouch::read)).get();
     }
 
-    /** The first items, in order of their keys, after the key that the call names. */
-    private static <T> Reply page(Request.Call call, Stream<T> items, Function<T, String> key,
-            BiConsumer<T, WireWriter> write) {
-        String after = WireReader.whole(call.body(), WireReader::string);
-        List<T> page = items.map(item -> Map.entry(key.apply(item), item))
-                .filter(each -> each.getKey().compareTo(after) > 0).sorted(Map.Entry.comparingByKey()).limit(PAGE_ITEMS)
-                .map(Map.Entry::getValue).toList();
-        return result(out -> out.list(page, write));
+    private static <T> Operations.Handler listing(Supplier<List<T>> items, BiConsumer<T, WireWriter> write) {
+        return (_, call) -> new Reply.Result(Listings.page(call.body(), items.get(), write));
     }
 
     private static Reply result(Consumer<WireWriter> write) {

@@ -85,7 +85,7 @@ final class Isolation extends Check {
             case Reply.Page page -> checkPage(call, page);
             case Reply.FeedPage page -> checkOwner(call, tenant, page.events());
             case Reply.Failure failure -> require(
-                    history.directory().tenants().noneMatch(each -> failure.message().contains(each.name())),
+                    history.directory().tenants().stream().noneMatch(each -> failure.message().contains(each.name())),
                     () -> call + " names a tenant: " + failure.message());
             default -> {
             }
