@@ -2,6 +2,7 @@ package dev.hawser.engine;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Reservation;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.IssuedKey;
@@ -148,9 +149,12 @@ public final class Engine {
         loop.post(() -> vouching.show(node));
     }
 
-    /** Answers any request but a {@link Request.Call}, once, on any thread. */
-    public void handle(Request request, Consumer<Reply> reply) {
-        door.handle(request, reply);
+    /**
+     * Answers any request but a {@link Request.Call}, once, on any thread. The reservation has admitted the request,
+     * and grows with its page; the caller closes it.
+     */
+    public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
+        door.handle(request, reservation, reply);
     }
 
     /** At the directory's leader, appends a record. The reply's version is its index, once it is applied here. */

@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Reservation;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Tenant;
@@ -13,7 +14,6 @@ import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Token;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,6 @@ final class FrontDoor {
             "this node has too much in flight; slow down and retry");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
-    private static final int MAX_READS = 32_768;
     private static final int MAX_DOUBTS = 1024;
 
     private final Loop loop;
@@ -37,7 +36,6 @@ final class FrontDoor {
     private final Currency currency;
     private final Reads reads;
     private final Admission appending;
-    private final Admission reading = new Admission(MAX_READS, MAX_READS);
     private final AtomicInteger doubts = new AtomicInteger();
     /** Whether the disk has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStill;
@@ -61,8 +59,8 @@ final class FrontDoor {
         return currency.trouble() == null;
     }
 
-    void handle(Request request, Consumer<Reply> client) {
-        handle(request, false, reply -> {
+    void handle(Request request, Reservation reservation, Consumer<Reply> client) {
+        handle(request, reservation, false, reply -> {
             if (reply instanceof Reply.Failure failure) {
                 loop.counters.countRefusal(failure.code());
             }
@@ -70,7 +68,7 @@ final class FrontDoor {
         });
     }
 
-    private void handle(Request request, boolean waited, Consumer<Reply> reply) {
+    private void handle(Request request, Reservation reservation, boolean waited, Consumer<Reply> reply) {
         String trouble = currency.trouble();
         if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
             reply.accept(answerKeyless(request, trouble));
@@ -85,7 +83,7 @@ final class FrontDoor {
         }
         if (credential == null) {
             if (Directory.notBefore(request.key()) > version) {
-                doubt(request, waited, UNAUTHENTICATED, reply);
+                doubt(request, reservation, waited, UNAUTHENTICATED, reply);
             } else {
                 reply.accept(UNAUTHENTICATED);
             }
@@ -102,9 +100,9 @@ final class FrontDoor {
         if (!allows(credential, request)) {
             reply.accept(FORBIDDEN);
         } else if (name != null && tenant == null) {
-            doubt(request, waited, FORBIDDEN, reply);
+            doubt(request, reservation, waited, FORBIDDEN, reply);
         } else {
-            Reply immediate = enter(request, tenant, version, reply);
+            Reply immediate = enter(request, reservation, tenant, version, reply);
             if (immediate != null) {
                 reply.accept(immediate);
             }
@@ -116,7 +114,9 @@ final class FrontDoor {
         return switch (request) {
             case Request.ProveRoutes(long knownMap) -> directory.prover().routes(knownMap);
             case Request.Confirm(long knownMap) ->
-                trouble == null ? directory.prover().confirm(knownMap) : Reply.Failure.of(ErrorCode.UNAVAILABLE, trouble);
+                trouble == null
+                        ? directory.prover().confirm(knownMap)
+                        : Reply.Failure.of(ErrorCode.UNAVAILABLE, trouble);
             default -> directory.routes();
         };
     }
@@ -134,7 +134,8 @@ final class FrontDoor {
     }
 
     /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
-    private void doubt(Request request, boolean waited, Reply.Failure refusal, Consumer<Reply> reply) {
+    private void doubt(Request request, Reservation reservation, boolean waited, Reply.Failure refusal,
+            Consumer<Reply> reply) {
         if (waited) {
             reply.accept(currency.isBehindPeers()
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
@@ -145,18 +146,21 @@ final class FrontDoor {
         } else {
             Runnable again = () -> {
                 doubts.decrementAndGet();
-                handle(request, true, reply);
+                handle(request, reservation, true, reply);
             };
             loop.post(() -> shards.waits.until(loop.now() + loop.settings.failureNanos() / 3, again, again));
         }
     }
 
     /** Returns the reply if there is one at once. */
-    private @Nullable Reply enter(Request request, @Nullable Tenant tenant, long version, Consumer<Reply> reply) {
+    private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, long version,
+            Consumer<Reply> reply) {
         return switch (request) {
             case Request.Append append -> append(append, Objects.requireNonNull(tenant), version, reply);
-            case Request.Read read -> read(read, Objects.requireNonNull(tenant), version, reply);
-            case Request.Feed feed -> feed(feed, tenant, version, reply);
+            case Request.Read read -> read(read, Objects.requireNonNull(tenant),
+                    new PendingRead(directory, read.key(), version, reservation, reply));
+            case Request.Feed feed ->
+                feed(feed, tenant, new PendingRead(directory, feed.key(), version, reservation, reply));
             case Request.Locate locate ->
                 directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
             case Request.Routes _,Request.Keyless _,Request.Call _ -> directory.routes();
@@ -202,7 +206,7 @@ final class FrontDoor {
         return null;
     }
 
-    private @Nullable Reply read(Request.Read read, Tenant tenant, long version, Consumer<Reply> reply) {
+    private @Nullable Reply read(Request.Read read, Tenant tenant, PendingRead pending) {
         String problem = Limits.nameProblem("stream name", read.stream());
         if (problem != null || read.limit() < 1 || read.limit() > Limits.PAGE_EVENTS) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST,
@@ -212,34 +216,26 @@ final class FrontDoor {
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
             return Pages.BAD_TOKEN;
         }
-        return startRead(tenant.shards().shardOf(read.stream()), tenant.id(), read, version, reply,
-                (shard, pending) -> reads.read(shard, pending, read, tenant, token));
+        return startRead(tenant.shards().shardOf(read.stream()),
+                shard -> reads.read(shard, pending, read, tenant, token));
     }
 
-    private @Nullable Reply feed(Request.Feed feed, @Nullable Tenant tenant, long version, Consumer<Reply> reply) {
+    private @Nullable Reply feed(Request.Feed feed, @Nullable Tenant tenant, PendingRead pending) {
         if (tenant == null ? feed.shard() >= directory.shardCount() : !tenant.shards().contains(feed.shard())) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not part of this feed");
         }
         if (feed.limit() > Limits.PAGE_EVENTS) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
         }
-        return startRead(feed.shard(), tenant == null ? Id128.ZERO : tenant.id(), feed, version, reply,
-                (shard, pending) -> reads.feed(shard, pending, feed, tenant));
+        return startRead(feed.shard(), shard -> reads.feed(shard, pending, feed, tenant));
     }
 
-    private @Nullable Reply startRead(int id, Id128 payer, Request request, long version, Consumer<Reply> reply,
-            BiConsumer<HostedShard, Pending> start) {
+    private @Nullable Reply startRead(int id, Consumer<HostedShard> start) {
         HostedShard shard = shards.get(id);
         if (shard == null) {
             return shards.misrouted(id);
         }
-        if (!reading.enter(payer, 1)) {
-            return OVERLOADED;
-        }
-        start.accept(shard, new Pending(directory, request.key(), version, answer -> {
-            reading.leave(payer, 1);
-            reply.accept(answer);
-        }));
+        start.accept(shard);
         return null;
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Footprint;
 import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
@@ -96,7 +97,7 @@ final class Pages {
         return read.backward() ? (read.from() == 0 ? head : Math.min(read.from(), head)) : Math.max(1, read.from());
     }
 
-    Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token) {
+    Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token, PendingRead pending) {
         Position seen = token == null ? Position.origin(loop.cluster(), shard) : token.position();
         if (token != null && !names(token, tenant)) {
             return BAD_TOKEN;
@@ -107,6 +108,7 @@ final class Pages {
         long version = firstVersion(read, head.version());
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;
+        long memory = 0;
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
             long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
             // Indexes are derived data: what they point at must itself say that it is what was asked for.
@@ -118,6 +120,10 @@ final class Pages {
                     && events.size() < read.limit(); version += step) {
                 events.add(batch.stored(version, index));
                 bytes += 64 + events.getLast().event().data().length;
+                memory += Footprint.of(events.getLast());
+            }
+            if (!pending.mayKeep(memory)) {
+                return pending.outOfMemory();
             }
         }
         String next = token != null && head.index() <= seen.index()
@@ -153,11 +159,12 @@ final class Pages {
     }
 
     /** With a limit of 0 it stops before the first event, and says that there is more. */
-    Reply.FeedPage feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after) {
+    Reply feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after, PendingRead pending) {
         long committed = shard.committed();
         long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;
+        long memory = 0;
         List<Anchor> anchors = new ArrayList<>();
         if (after <= committed) {
             addAnchor(anchors, shard.id, after);
@@ -180,8 +187,12 @@ final class Pages {
                 if (isPartOf(batch.draft(), feed, tenant)) {
                     for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
                         events.add(batch.stored(version, through + 1));
+                        memory += Footprint.of(events.getLast());
                     }
                 }
+            }
+            if (!pending.mayKeep(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
+                return pending.outOfMemory();
             }
         }
         if (through > after) {

@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.api.pools.Payer;
 import dev.hawser.protocol.message.Parcel;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,11 @@ public interface Platform {
 
     /** Runs a task that may wait for the disk, away from the event loop. {@code bulk} tasks must not delay others. */
     void offload(boolean bulk, Runnable task);
+
+    /** Runs a bulk task that a client has asked for. A server lets payers take turns. */
+    default void offload(Payer payer, Runnable task) {
+        offload(true, task);
+    }
 
     /** Encodes a frame with {@link Parcel#writeFrame}, off the event loop, and sends it; drops it if there is no link. */
     void send(int node, List<Parcel> frame);

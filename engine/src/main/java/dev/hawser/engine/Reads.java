@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.log.Token;
 import java.util.function.Supplier;
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
     private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
+    /** Even a read of one event may take a megabyte, so a payer with more reads than this waits for its turn. */
+    private static final int FEW_READS = 32;
 
-    private record FeedRead(HostedShard shard, Pending pending, Request.Feed feed, @Nullable Tenant tenant,
+    private record FeedRead(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant,
             long deadline) {}
 
     private final ShardSet set;
@@ -26,16 +29,11 @@ final class Reads {
     }
 
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
-    void read(HostedShard shard, Pending pending, Request.Read read, Tenant tenant, @Nullable Token token) {
+    void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
-        Runnable serve = () -> loop.platform.offload(false, () -> Pages.serve(shard, set, pending, () -> {
-            Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own);
-            if (!pages.isScan(shard.id, read, tenant)) {
-                return page.get();
-            }
-            loop.platform.offload(true, () -> Pages.serve(shard, set, pending, page));
-            return null;
-        }));
+        Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own, pending);
+        Runnable serve = () -> offload(pending, () -> Pages.serve(shard, set, pending,
+                () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get()));
         if (own == null) {
             whenFresh(shard, pending, serve);
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
@@ -46,8 +44,25 @@ final class Reads {
         }
     }
 
+    private void offload(PendingRead pending, Runnable task) {
+        if (pending.reservation.payersTotal(Resource.READS) <= FEW_READS) {
+            loop.platform.offload(false, task);
+        } else {
+            loop.platform.offload(pending.reservation.payer(), task);
+        }
+    }
+
+    /** Returns the refusal, if the payer has too many long pages under way. */
+    private @Nullable Reply scanLater(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> page) {
+        if (!pending.reservation.add(Resource.BULK_READS, 1)) {
+            return pending.reservation.refusal(Resource.BULK_READS);
+        }
+        loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending, page));
+        return null;
+    }
+
     /** From any thread. */
-    void feed(HostedShard shard, Pending pending, Request.Feed feed, @Nullable Tenant tenant) {
+    void feed(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant) {
         long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
         FeedRead read = new FeedRead(shard, pending, feed, tenant, loop.platform.nanos() + wait);
         Runnable begin = () -> scan(read, feed.after());
@@ -63,11 +78,14 @@ final class Reads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after) {
-        loop.platform.offload(true, () -> Pages.serve(read.shard, set, read.pending, () -> {
+        loop.platform.offload(read.pending.reservation.payer(), () -> Pages.serve(read.shard, set, read.pending, () -> {
             if (!pages.holds(read.shard, read.feed.seen())) {
                 return Pages.OTHER_HISTORY;
             }
-            Reply.FeedPage page = pages.feed(read.shard, read.feed, read.tenant, after);
+            Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
+            if (!(reply instanceof Reply.FeedPage page)) {
+                return reply;
+            }
             boolean timeIsUp = read.deadline - loop.platform.nanos() <= 0 && page.through() > after;
             if (!page.events().isEmpty() || page.more() || read.feed.waitMillis() == 0 || timeIsUp) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);

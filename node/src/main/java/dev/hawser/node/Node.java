@@ -2,6 +2,9 @@ package dev.hawser.node;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
@@ -20,6 +23,7 @@ import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
+import dev.hawser.transport.ConnectionBuffers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,11 +36,11 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One running node: its store, engine, links and ports. Several can live in one process. */
 public final class Node implements AutoCloseable {
-    private static final int MAX_CLIENT_CONNECTIONS = 16_384;
     private static final int REVIEW_MINUTES = 4;
     private static final int SWEEP_SECONDS = 12;
 
@@ -47,6 +51,7 @@ public final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> closers = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Parts parts;
+    private final ConnectionBuffers buffers;
     private final Wiring wiring;
     private final Operations operations;
     private final HawserClient client;
@@ -73,13 +78,16 @@ public final class Node implements AutoCloseable {
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), this::died);
+            buffers = new ConnectionBuffers(Pools.forMemory(config.memoryBytes()), parts.refusals());
             wiring = new Wiring(parts, directory, openStore(parts));
             onClose(parts.loop()::stop);
             onClose(wiring.links);
-            operations = new Operations(directory, wiring.engine::isCurrent, alarms);
+            operations = new Operations(directory, wiring.engine::isCurrent, alarms, threads);
             wiring.keeper.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
-                    ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node()));
+                    ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())
+                            // The pools refuse first, and by tenant.
+                            .withMemoryBytes(pools().get(Resource.BYTES).capacity()));
             onClose(client);
             serve();
         } catch (IOException | RuntimeException e) {
@@ -109,9 +117,10 @@ public final class Node implements AutoCloseable {
         ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
         ClientPort port = new ClientPort(shown -> new ClientDoor(engine().directory(), shown, this::dispatch),
-                config.memoryBytes() / 4, refusals());
+                buffers, refusals());
+        // The port bounds its own connections, by who pays for them.
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
-                MAX_CLIENT_CONNECTIONS, secured -> wiring.keeper.relays.admit(secured, port::serve), refusals()));
+                Integer.MAX_VALUE, secured -> wiring.keeper.relays.admit(secured, port::serve), refusals()));
         onClose(new HttpServer(this));
         wiring.start();
         onClose(wiring.keeper.inquireWhenOutOfTouch());
@@ -134,15 +143,21 @@ public final class Node implements AutoCloseable {
 
     /** Answers a request that did not come by the client port: here, once, on any thread. */
     public void handle(Request request, Consumer<Reply> reply) {
-        new ClientDoor(engine().directory(), null, this::dispatch).accept(request, reply);
+        new ClientDoor(engine().directory(), null, this::dispatch).handle(request, pools(), reply);
     }
 
-    private void dispatch(Request request, Consumer<Reply> reply) {
+    /** Passes a request on with {@code sender}, and holds a reservation for it here until it is answered. */
+    public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
+        new ClientDoor(engine().directory(), null, (admitted, _, answer) -> sender.accept(admitted, answer))
+                .handle(request, pools(), reply);
+    }
+
+    private void dispatch(Request request, Reservation reservation, Consumer<Reply> reply) {
         switch (request) {
-            case Request.Append _ -> wiring.engine.handle(request, latencies().appends().until(reply));
-            case Request.Read _ -> wiring.engine.handle(request, latencies().reads().until(reply));
-            case Request.Call call -> operations.handle(call, reply);
-            default -> wiring.engine.handle(request, reply);
+            case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
+            case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
+            case Request.Call call -> operations.handle(call, reservation, reply);
+            default -> wiring.engine.handle(request, reservation, reply);
         }
     }
 
@@ -152,6 +167,14 @@ public final class Node implements AutoCloseable {
 
     public Engine engine() {
         return wiring.engine;
+    }
+
+    public Pools pools() {
+        return buffers.pools();
+    }
+
+    public ConnectionBuffers buffers() {
+        return buffers;
     }
 
     public Operations operations() {

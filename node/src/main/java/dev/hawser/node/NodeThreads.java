@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.api.pools.Payer;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -24,6 +25,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService reads;
     private final Executor groupedReads;
     private final ExecutorService bulk;
+    private final FairExecutor bulkInTurns;
     private final ExecutorService keys = pool("hawser-keys", 1);
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
@@ -36,7 +38,9 @@ public final class NodeThreads implements AutoCloseable {
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
         reads = pool("hawser-read", Math.clamp(cores, 2, 8));
         groupedReads = new BatchingExecutor(reads);
-        bulk = pool("hawser-bulk", Math.clamp(cores, 2, 12));
+        int bulkThreads = Math.clamp(cores, 2, 12);
+        bulk = pool("hawser-bulk", bulkThreads);
+        bulkInTurns = new FairExecutor(bulk, bulkThreads);
     }
 
     /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
@@ -73,6 +77,11 @@ public final class NodeThreads implements AutoCloseable {
     /** For work that waits for the disk. Bulk work has threads of its own, so that it delays nothing else. */
     public Executor offload(boolean isBulk) {
         return isBulk ? bulk : groupedReads;
+    }
+
+    /** For bulk work that a caller has asked for. Payers take turns. */
+    public Executor bulk(Payer payer) {
+        return task -> bulkInTurns.execute(payer, task);
     }
 
     Executor logWriters() {

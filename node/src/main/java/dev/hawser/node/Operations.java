@@ -3,22 +3,30 @@ package dev.hawser.node;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
+import dev.hawser.engine.RefusedException;
 import dev.hawser.wire.MalformedException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The named operations that {@link Request.Call} reaches. Each call has a virtual thread, so a handler may block. */
 public final class Operations {
-    private static final int MAX_RUNNING = 1024;
+    /** A virtual thread's stack, and what a handler may use without asking. */
+    private static final int CALL_BYTES = 32 << 10;
+    private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
     private static final Reply UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
             "the credential is unknown or revoked");
 
@@ -27,15 +35,16 @@ public final class Operations {
         Reply call(Credential credential, Request.Call call) throws Exception;
     }
 
+    private record Running(Reservation reservation, Executor bulk) {}
+
     private final Directory directory;
     private final Alarms alarms;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     private final BooleanSupplier directoryIsCurrent;
-    /** Apart, so that no tenant can keep operators out. */
-    private final Semaphore runningForAdmins = new Semaphore(MAX_RUNNING);
-    private final Semaphore runningForOthers = new Semaphore(MAX_RUNNING);
+    private final NodeThreads threads;
 
-    Operations(Directory directory, BooleanSupplier directoryIsCurrent, Alarms alarms) {
+    Operations(Directory directory, BooleanSupplier directoryIsCurrent, Alarms alarms, NodeThreads threads) {
+        this.threads = threads;
         this.directoryIsCurrent = directoryIsCurrent;
         this.directory = directory;
         this.alarms = alarms;
@@ -72,33 +81,64 @@ public final class Operations {
         };
     }
 
-    void handle(Request.Call call, Consumer<Reply> reply) {
+    /** For a handler, before it uses more: adds to its call's reservation, or ends the call as overloaded. */
+    public static void reserve(Resource resource, long amount) {
+        reserve(RUNNING.get().reservation(), resource, amount);
+    }
+
+    /** For a handler that reads much: waits for its payer's turn at the bulk threads, reserves, and works there. */
+    public static <T> T inTurn(long bytes, Supplier<T> work) {
+        Running running = RUNNING.get();
+        try {
+            return CompletableFuture.supplyAsync(() -> {
+                reserve(running.reservation(), Resource.BYTES, bytes);
+                return work.get();
+            }, running.bulk()).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static void reserve(Reservation reservation, Resource resource, long amount) {
+        if (!reservation.add(resource, amount)) {
+            throw new RefusedException(reservation.refusal(resource));
+        }
+    }
+
+    void handle(Request.Call call, Reservation reservation, Consumer<Reply> reply) {
         long version = directory.version();
         Credential credential = directory.authenticate(call.key());
         Handler handler = handlers.get(call.operation());
-        Semaphore running = credential != null && credential.admin() ? runningForAdmins : runningForOthers;
         if (credential == null) {
             reply.accept(Directory.notBefore(call.key()) > version
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
                     : UNAUTHENTICATED);
         } else if (handler == null) {
             reply.accept(Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation"));
-        } else if (!running.tryAcquire()) {
-            reply.accept(Reply.Failure.of(ErrorCode.OVERLOADED, "too many operations are running at this node"));
+        } else if (!reservation.add(Resource.CALLS, 1)) {
+            reply.accept(reservation.refusal(Resource.CALLS));
         } else {
-            Thread.startVirtualThread(() -> {
-                try {
-                    reply.accept(run(handler, credential, call));
-                } finally {
-                    running.release();
-                }
-            });
+            Running running = new Running(reservation, threads.bulk(reservation.payer()));
+            Thread.startVirtualThread(() -> reply.accept(keep(call, reservation,
+                    ScopedValue.where(RUNNING, running).call(() -> run(handler, credential, call)))));
         }
+    }
+
+    /** Gives back all but the reply's memory. The outcome of a change is never withheld. */
+    private static Reply keep(Request.Call call, Reservation reservation, Reply reply) {
+        reservation.resize(Resource.CALLS, 0);
+        reservation.resize(Resource.PROOFS, 0);
+        return reservation.resize(Resource.BYTES, Footprint.REQUEST_BYTES + Footprint.of(reply)) || !call.isQuery()
+                ? reply
+                : reservation.refusal(Resource.BYTES);
     }
 
     private Reply run(Handler handler, Credential credential, Request.Call call) {
         try {
+            reserve(Resource.BYTES, CALL_BYTES);
             return handler.call(credential, call);
+        } catch (RefusedException e) {
+            return e.failure();
         } catch (Exception e) {
             Throwable cause = e instanceof ExecutionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
             if (cause instanceof MalformedException) {

@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.api.pools.Payer;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
@@ -116,6 +117,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void offload(boolean bulk, Runnable task) {
         parts.threads().offload(bulk).execute(task);
+    }
+
+    @Override
+    public void offload(Payer payer, Runnable task) {
+        parts.threads().bulk(payer).execute(task);
     }
 
     @Override

@@ -12,12 +12,17 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.Profile;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.pki.Authority;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
+import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.RefusedException;
@@ -26,32 +31,36 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The client-port protocol, with real certificates and a handler that answers when told to. */
-class ClientPortTest implements NodeConnection.Listener {
+class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
+    private static final byte[] PAGE = new byte[1 << 20];
+
     @TempDir
     Path folder;
     private final EventLoopGroup loops = Sockets.loops("test", 2);
     private final RefusalCounts refusals = new RefusalCounts();
+    private final Pools pools = new Pools(resource -> resource == Resource.CONNECTIONS ? 16 : 16 << 20);
     private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
     private final Map<Long, Reply> replies = new ConcurrentHashMap<>();
+    private final Queue<Long> replyOrder = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private final String address = LoopbackPorts.next();
     private ClusterFounder.Founded cluster;
@@ -66,10 +75,7 @@ class ClientPortTest implements NodeConnection.Listener {
         Path keysFolder = cluster.bundles().getFirst().keys();
         trust = new KnownTrust(keysFolder, cluster.genesis().cluster());
         keys = new KeyRing(keysFolder, cluster.genesis().cluster(), 1, trust);
-        port = new ClientPort(
-                _ -> (request, reply) -> held.add(() -> reply.accept(new Reply.Appended(1, request.key(), false))),
-                16 << 20,
-                refusals);
+        port = new ClientPort(_ -> this, new ConnectionBuffers(pools, refusals), refusals);
         acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
                 refusals);
     }
@@ -91,42 +97,81 @@ class ClientPortTest implements NodeConnection.Listener {
     }
 
     @Test
-    void aConnectionOverItsShareIsRefusedAndStillAnswersPings() {
+    void aTenantOverItsShareIsRefusedAndStillAnswersPings() {
         NodeConnection connection = open(cluster.admin(), 1, 0);
         IntStream.range(0, 20).forEach(i -> connection.send(i, new Request.Call("k", "op", new byte[1_000_000])));
-        until("the excess is refused", () -> replies.size() == 12);
+        until("the excess is refused", () -> replies.size() == 10);
         replies.values().forEach(reply -> assertEquals(ErrorCode.OVERLOADED, ((Reply.Failure) reply).code()));
         long heard = connection.heardNanos();
         connection.ping();
         until("the ping is answered", () -> connection.heardNanos() != heard);
         held.forEach(Runnable::run);
+        until("the replies have left", () -> pools.get(Resource.BYTES).used() == 0);
         connection.send(20, new Request.Call("k", "op", new byte[1_000_000]));
-        until("room is given back", () -> held.size() == 9);
+        until("room is given back", () -> held.size() == 11);
     }
 
     @Test
-    void pagesThatAreMadeFasterThanTheyAreSentAreNotKept() throws IOException {
-        acceptor.close();
-        List<WeakReference<Reply>> made = new ArrayList<>();
-        CompletableFuture<Long> kept = new CompletableFuture<>();
-        // It answers on the connection's own thread, so nothing is sent until it has answered all of one frame.
-        port = new ClientPort(_ -> (_, reply) -> {
-            Reply page = new Reply.Page(
-                    List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", new byte[1 << 20]))), 0, 1, "", 1);
-            made.add(new WeakReference<>(page));
-            reply.accept(page);
-            if (made.size() == 64) {
-                System.gc();
-                kept.complete(made.stream().filter(each -> !each.refersTo(null)).count());
+    void aRequestWithoutAKeyIsServedWhenEveryPoolIsFull() {
+        for (Resource resource : List.of(Resource.BYTES, Resource.READS, Resource.CONNECTIONS)) {
+            for (long amount = 1 << 20; amount > 0; amount /= 2) {
+                for (int payer = 0; payer < 100; payer++) {
+                    pools.open(Payer.tenant(amount + "-" + payer)).add(resource, amount);
+                }
             }
-        }, 16 << 20, refusals);
-        acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
-                refusals);
+        }
         NodeConnection connection = open(cluster.admin(), 1, 0);
-        connection.loop()
-                .execute(() -> IntStream.range(0, 64).forEach(i -> connection.send(i, new Request.Routes("k"))));
-        assertTrue(kept.join() <= 16, "pages kept: " + kept.join());
-        until("each is answered", () -> replies.size() == 64);
+        connection.send(1, new Request.Routes("k"));
+        connection.send(2, new Request.Routes(""));
+        until("one is refused and one served", () -> replies.containsKey(1L) && held.size() == 1);
+        held.forEach(Runnable::run);
+        until("it is answered", () -> replies.get(2L) instanceof Reply.Appended);
+    }
+
+    @Test
+    void aBacklogOfPagesHoldsUpNeitherSmallRepliesNorAnotherTenantsPage() {
+        NodeConnection connection = open(cluster.admin(), 1, 0);
+        IntStream.range(0, 64).forEach(i -> connection.send(i, read("hog")));
+        connection.send(64, read("neighbour"));
+        connection.send(65, new Request.Routes(""));
+        until("all arrive", () -> held.size() == 66);
+        // With every loop of both ends busy, nothing is sent until all are answered.
+        Phaser answered = new Phaser(3);
+        loops.forEach(loop -> loop.execute(() -> IntStream.range(0, 2).forEach(_ -> answered.arriveAndAwaitAdvance())));
+        answered.arriveAndAwaitAdvance();
+        held.forEach(Runnable::run);
+        answered.arriveAndAwaitAdvance();
+        until("all are answered", () -> replies.size() == 66);
+        assertEquals(List.of(0L, 65L, 1L, 64L), List.copyOf(replyOrder).subList(0, 4));
+    }
+
+    @Test
+    void aConnectionThatClosesGivesBackWhatItsRepliesHeld() {
+        NodeConnection connection = open(cluster.admin(), 1, 0);
+        IntStream.range(0, 64).forEach(i -> connection.send(i, read("k")));
+        until("all arrive", () -> held.size() == 64);
+        IntStream.range(0, 32).forEach(_ -> held.remove().run());
+        connection.close();
+        until("it has closed", () -> pools.get(Resource.CONNECTIONS).used() == 0);
+        assertTrue(pools.get(Resource.READS).used() >= 32, "work that goes on is still paid for");
+        held.forEach(Runnable::run);
+        until("nothing is held", () -> Stream.of(Resource.values()).allMatch(each -> pools.get(each).used() == 0));
+    }
+
+    @Test
+    void aTenantGetsOnlyItsShareOfConnections() throws IOException {
+        acceptor.close();
+        acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 100, port::serve,
+                refusals);
+        for (int i = 1; i <= 16; i++) {
+            int sent = i;
+            open(cluster.admin(), 1, 0).send(i, new Request.Routes("hog"));
+            until("it is served or refused", () -> held.size() + replies.size() == sent);
+        }
+        assertEquals(11, held.size());
+        replies.values().forEach(reply -> assertEquals(ErrorCode.OVERLOADED, ((Reply.Failure) reply).code()));
+        open(cluster.admin(), 1, 0).send(0, new Request.Routes("neighbour"));
+        until("its neighbour is served", () -> held.size() == 12);
     }
 
     @Test
@@ -147,7 +192,7 @@ class ClientPortTest implements NodeConnection.Listener {
                     .writeAndFlush(Unpooled.buffer().writeInt(4 << 20).writeZero(3 << 20))).join()
                     .awaitUninterruptibly();
         }
-        until("those beyond 16 MiB are closed", () -> refusals.count(Refusal.STALLED) == 3);
+        until("all but one share of them are closed", () -> refusals.count(Refusal.STALLED) == 6);
         open(cluster.admin(), 1, 0).send(1, new Request.Routes("k"));
         until("another client is served", () -> held.size() == 1);
     }
@@ -186,6 +231,10 @@ class ClientPortTest implements NodeConnection.Listener {
         assertTrue(busy.getMessage().startsWith("cannot listen for clients on " + address), busy.getMessage());
     }
 
+    private static Request read(String key) {
+        return new Request.Read(key, "t", "s", 0, 1, false, null);
+    }
+
     private Refusal refusal(Profile profile, int node, long floor) {
         Throwable cause = assertThrows(CompletionException.class, () -> open(profile, node, floor)).getCause();
         return assertInstanceOf(RefusedException.class, cause).refusal();
@@ -195,8 +244,27 @@ class ClientPortTest implements NodeConnection.Listener {
         return NodeConnection.open(loops.next(), profile.tls(), address, node, _ -> floor, 5000, this).join();
     }
 
+    /** A read gets a page of 1 MiB. */
+    @Override
+    public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
+        held.add(() -> reply.accept(request instanceof Request.Read
+                ? new Reply.Page(List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", PAGE))), 0, 1, "", 1)
+                : new Reply.Appended(1, request.key(), 1)));
+    }
+
+    @Override
+    public Payer requestPayer(Request request) {
+        return Payer.tenant(request.key());
+    }
+
+    @Override
+    public Payer connectionPayer(Request request) {
+        return Payer.tenant(request.key());
+    }
+
     @Override
     public void replied(long id, Reply reply) {
+        replyOrder.add(id);
         replies.put(id, reply);
     }
 

@@ -1,56 +1,96 @@
 package dev.hawser.transport;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A node's side of its clients' connections. See {@link NodeConnection} for the protocol. */
+/**
+ * A node's side of its clients' connections. See {@link NodeConnection} for the protocol.
+ *
+ * <p>A request with a key holds a reservation until the socket has taken its reply. One that needs no key is never refused,
+ * so no tenant's load can keep a client from confirming its lease: like a refusal, it goes on its connection's tab.
+ */
 public final class ClientPort {
-    private static final Reply BUSY = Reply.Failure.of(ErrorCode.OVERLOADED,
-            "too many requests are in flight at this node; retry after a pause");
-    /** What a request costs to remember, beyond its own bytes. */
-    private static final int REQUEST_OVERHEAD_BYTES = 256;
-    private static final int EVENT_OVERHEAD_BYTES = 256;
-    private static final int SMALL_PAGE_BYTES = 16 << 10;
+    private static final int LARGE_REPLY_BYTES = 16 << 10;
+    /** What a refusal, or a request without a key, costs until its reply has left. */
+    private static final int UNRESERVED_ANSWER_BYTES = 256;
+    /** A client that leaves this much of those unread is not listened to until it has caught up. */
+    private static final int PAUSE_BYTES = 1 << 20;
+    private static final int STALL_SECONDS = 30;
 
-    private final Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> handlers;
+    /** What one connection's requests are given to. */
+    public interface Handler {
+        /** Answers exactly once, on any thread, and first adds what the answer takes to the reservation. */
+        void handle(Request request, Reservation reservation, Consumer<Reply> reply);
+
+        Payer requestPayer(Request request);
+
+        /** Who would pay for the connection, if this were its first request. */
+        Payer connectionPayer(Request request);
+    }
+
+    private record OnePayer(BiConsumer<Request, Consumer<Reply>> answers) implements Handler {
+        @Override
+        public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
+            answers.accept(request, reply);
+        }
+
+        @Override
+        public Payer requestPayer(Request request) {
+            return Payer.OPERATORS;
+        }
+
+        @Override
+        public Payer connectionPayer(Request request) {
+            return Payer.OPERATORS;
+        }
+    }
+
+    private final Function<@Nullable Identity, Handler> handlers;
+    private final Pools pools;
+    private final ConnectionBuffers buffers;
+    private final Lobby lobby;
     private final Consumer<Refusal> refused;
-    private final long budgetBytes;
-    private final AtomicLong heldBytes = new AtomicLong();
-    private final AtomicLong bufferedBytes = new AtomicLong();
-    private final AtomicLong queuedPageBytes = new AtomicLong();
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
-    /**
-     * @param handlers gives a connection's handler, from the certificate that this end showed on it. A handler replies
-     *     exactly once, on any thread.
-     * @param budgetBytes bounds the unanswered requests of all connections, of which one may take half; and, as much
-     *     again, their incomplete frames and unsent replies; and, as much again, pages not yet encoded
-     */
-    public ClientPort(Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> handlers, long budgetBytes,
+    /** {@code handlers} gives a connection's handler, from the certificate that this end showed on it. */
+    public ClientPort(Function<@Nullable Identity, Handler> handlers, ConnectionBuffers buffers,
             Consumer<Refusal> refused) {
         this.handlers = handlers;
+        pools = buffers.pools();
+        this.buffers = buffers;
         this.refused = refused;
-        this.budgetBytes = Math.max(budgetBytes, 4L * NodeConnection.MAX_REQUEST_FRAME_BYTES);
+        lobby = new Lobby(pools, refused);
+    }
+
+    /** For a stand-in node that has no tenants: the port has pools of its own, and one payer for everything. */
+    public ClientPort(Function<@Nullable Identity, BiConsumer<Request, Consumer<Reply>>> answers, long memoryBytes,
+            Consumer<Refusal> refused) {
+        this(answers.andThen(OnePayer::new), new ConnectionBuffers(Pools.forMemory(memoryBytes), refused), refused);
     }
 
     /** Serves a connection. Call it on the connection's event loop. */
     public void serve(Sockets.Secured secured) {
-        Session session = new Session(secured.channel(), secured.local());
+        Session session = new Session(secured);
         sessions.add(session);
         session.attach(NodeConnection.MAX_REQUEST_FRAME_BYTES);
     }
@@ -60,55 +100,44 @@ public final class ClientPort {
         sessions.stream().filter(session -> session.shownRank < rank).forEach(Session::close);
     }
 
-    /** Closes the connections that have sat longest on buffers, so that a few stalled clients cannot starve the rest. */
-    private synchronized void shed() {
-        while (bufferedBytes.get() > budgetBytes) {
-            Session stalest = null;
-            for (Session session : sessions) {
-                if (session.buffered > 0 && (stalest == null || session.movedNanos - stalest.movedNanos < 0)) {
-                    stalest = session;
-                }
-            }
-            if (stalest == null) {
-                return;
-            }
-            stalest.release();
-            stalest.close();
-            refused.accept(Refusal.STALLED);
-        }
-    }
+    /**
+     * @param onTab what it has put on its connection's tab
+     * @param queued its size in the {@link ReplyQueue}, or 0 if it went round that
+     */
+    private record Answer(long id, Reply reply, Reservation reservation, long onTab, long queued) {}
 
-    /** About the memory that a page holds, or 0 for a small one and for any other reply. */
-    private static int largePageBytes(Reply reply) {
-        List<StoredEvent> events = reply instanceof Reply.Page page
-                ? page.events()
-                : reply instanceof Reply.FeedPage feed ? feed.events() : List.of();
-        int bytes = 0;
-        for (StoredEvent stored : events) {
-            bytes += EVENT_OVERHEAD_BYTES + stored.event().data().length;
-        }
-        return bytes > SMALL_PAGE_BYTES ? bytes : 0;
+    /** What one write to the socket holds. */
+    private static final class Batch {
+        final List<Reservation> reservations = new ArrayList<>();
+        long onTab;
+        long queued;
     }
-
-    private record Answer(long id, Reply reply, int queuedBytes) {}
 
     private final class Session extends Framed<Answer> {
         private final long shownRank;
-        private final BiConsumer<Request, Consumer<Reply>> handler;
-        private final AtomicInteger inFlight = new AtomicInteger();
-        private final AtomicLong inFlightBytes = new AtomicLong();
-        private volatile long buffered;
-        /** When this connection last held nothing, finished a frame or had a write taken. */
-        private volatile long movedNanos;
-        private boolean released;
-        private long ownPageBytes;
-        private int partBytes;
-        private int refusedSinceWrite;
+        private final Handler handler;
+        private final ConnectionBuffers.Tab tab;
+        private final ReplyQueue<Answer> largeReplies = new ReplyQueue<>(this::enqueue);
+        private final Future<?> watchdog;
+        private final AtomicLong unreservedBytes = new AtomicLong();
+        private Payer owner = Payer.STRANGERS;
+        private Batch encoding = new Batch();
+        private int frameBytes;
+        private boolean stuck;
 
-        Session(Channel channel, @Nullable Identity shown) {
-            super(channel);
+        Session(Sockets.Secured secured) {
+            super(secured.channel());
+            Identity shown = secured.local();
             shownRank = shown == null ? 0 : shown.rank();
             handler = handlers.apply(shown);
+            tab = buffers.open(channel);
+            if (secured.remote().role() == Identity.Role.NODE) {
+                // It carries every tenant's forwarded requests, so no pool that tenants fill may refuse it.
+                own(Payer.OPERATORS);
+            } else {
+                lobby.enter(channel);
+            }
+            watchdog = loop().scheduleAtFixedRate(this::closeIfStuck, STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
         }
 
         @Override
@@ -117,111 +146,131 @@ public final class ClientPort {
                 sendEmptyFrame();
             }
             int items = 0;
-            for (WireReader in = new WireReader(frame); in.hasMore();) {
+            for (WireReader in = new WireReader(frame); in.hasMore() && isOpen();) {
                 WireReader.require(++items <= BATCH_ITEMS, "too many requests in one frame");
-                int start = frame.position();
-                long id = in.number();
-                Request request = Request.read(in);
-                admit(id, request, frame.position() - start + REQUEST_OVERHEAD_BYTES);
+                admit(in.number(), Request.read(in));
             }
             if (items > 0) {
-                movedNanos = System.nanoTime();
+                tab.moved();
+                if (isStranger()) {
+                    lobby.heard(channel);
+                }
             }
-            if (unsentBytes() > budgetBytes / 8 || refusedSinceWrite > BATCH_ITEMS) {
-                // The client is not reading its replies, so it gets no more of them.
-                channel.config().setAutoRead(false);
-            }
+            account();
         }
 
-        private void admit(long id, Request request, int bytes) {
-            // Refusing keeps the connection moving: its pings are still answered, and the client learns at once.
-            if (inFlight.get() >= NodeConnection.MAX_IN_FLIGHT || inFlightBytes.get() + bytes > budgetBytes / 2
-                    || heldBytes.get() + bytes > budgetBytes) {
-                refusedSinceWrite++;
-                enqueue(new Answer(id, BUSY, 0));
+        /** Refusing keeps the connection moving: its pings are still answered, and the client learns at once. */
+        private void admit(long id, Request request) {
+            if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
+                Reservation nothing = pools.open(Payer.STRANGERS);
+                handler.handle(request, nothing,
+                        reply -> answer(id, reply, nothing, UNRESERVED_ANSWER_BYTES + Footprint.of(reply)));
+                account();
                 return;
             }
-            hold(1, bytes);
-            handler.accept(request, reply -> {
-                hold(-1, -bytes);
-                int large = largePageBytes(reply);
-                enqueue(large == 0 || queuePage(large) ? new Answer(id, reply, large) : new Answer(id, BUSY, 0));
-            });
-        }
-
-        /** Many threads read pages and one encodes them, so small requests can make them faster than they leave. */
-        private synchronized boolean queuePage(long bytes) {
-            if (released || (bytes > 0
-                    && (ownPageBytes + bytes > budgetBytes / 2 || queuedPageBytes.get() + bytes > budgetBytes))) {
-                return false;
+            Reservation reservation = pools.open(handler.requestPayer(request));
+            Reply refusal = hasSlot(request) ? reservation.admit(request) : refuseConnection();
+            if (refusal == null) {
+                handler.handle(request, reservation, reply -> answer(id, reply, reservation, 0));
+            } else {
+                answer(id, refusal, reservation, UNRESERVED_ANSWER_BYTES);
             }
-            ownPageBytes += bytes;
-            queuedPageBytes.addAndGet(bytes);
-            return true;
         }
 
-        private void hold(int requests, int bytes) {
-            inFlight.addAndGet(requests);
-            inFlightBytes.addAndGet(bytes);
-            heldBytes.addAndGet(bytes);
+        /** The first valid key on a connection pays for it. */
+        private boolean hasSlot(Request request) {
+            Payer payer = isStranger() ? handler.connectionPayer(request) : owner;
+            if (payer.equals(owner)) {
+                return true;
+            }
+            boolean admitted = lobby.admit(channel, payer);
+            if (admitted) {
+                own(payer);
+            }
+            return admitted;
+        }
+
+        private Reply refuseConnection() {
+            return pools.get(Resource.CONNECTIONS).refusal();
+        }
+
+        private boolean isStranger() {
+            return owner.kind() == Payer.Kind.STRANGERS;
+        }
+
+        private void own(Payer payer) {
+            owner = payer;
+            tab.transferTo(payer);
+        }
+
+        private void answer(long id, Reply reply, Reservation reservation, long onTab) {
+            if (onTab > 0) {
+                unreservedBytes.addAndGet(onTab);
+            }
+            // Routes take no memory until they are encoded, and then there is room for one.
+            long bytes = Footprint.isShared(reply) ? ReplyQueue.WINDOW_BYTES : Footprint.of(reply);
+            if (bytes > LARGE_REPLY_BYTES) {
+                largeReplies.add(reservation.payer(), new Answer(id, reply, reservation, onTab, bytes), bytes);
+            } else {
+                enqueue(new Answer(id, reply, reservation, onTab, 0));
+            }
         }
 
         @Override
-        protected void partlyReceived(int bytes) {
-            partBytes = bytes;
+        protected void buffering(int bytes) {
+            frameBytes = bytes;
             account();
-        }
-
-        @Override
-        protected void written() {
-            refusedSinceWrite = 0;
-            account();
-        }
-
-        private void account() {
-            long bytes = partBytes + unsentBytes();
-            if (bytes != buffered && setBuffered(bytes) > budgetBytes) {
-                shed();
-            }
-        }
-
-        /** Returns the port's total. */
-        private synchronized long setBuffered(long bytes) {
-            if (released) {
-                return 0;
-            }
-            if (buffered == 0) {
-                movedNanos = System.nanoTime();
-            }
-            long change = bytes - buffered;
-            buffered = bytes;
-            return bufferedBytes.addAndGet(change);
-        }
-
-        private synchronized void release() {
-            setBuffered(0);
-            queuePage(-ownPageBytes);
-            released = true;
-            sessions.remove(this);
-        }
-
-        @Override
-        protected void sent() {
-            movedNanos = System.nanoTime();
-            account();
-            if (!channel.config().isAutoRead() && unsentBytes() <= budgetBytes / 8) {
-                channel.config().setAutoRead(true);
-            }
         }
 
         @Override
         protected void encode(Answer answer, WireWriter out) {
-            if (answer.queuedBytes() > 0) {
-                queuePage(-answer.queuedBytes());
+            encoding.reservations.add(answer.reservation());
+            int start = out.size();
+            answer.reply().write(out.number(answer.id()));
+            if (Footprint.isShared(answer.reply())) {
+                unreservedBytes.addAndGet(out.size() - start);
+                encoding.onTab += out.size() - start;
             }
-            // A small read can have a large reply. Dropping one loses nothing, unlike dropping an append's.
-            boolean read = answer.reply() instanceof Reply.Page || answer.reply() instanceof Reply.FeedPage;
-            (read && unsentBytes() > budgetBytes / 2 ? BUSY : answer.reply()).write(out.number(answer.id()));
+            encoding.onTab += answer.onTab();
+            encoding.queued += answer.queued();
+        }
+
+        @Override
+        protected void written(ChannelFuture write) {
+            Batch batch = encoding;
+            encoding = new Batch();
+            write.addListener(done -> {
+                batch.reservations.forEach(Reservation::close);
+                unreservedBytes.addAndGet(-batch.onTab);
+                stuck = false;
+                tab.moved();
+                account();
+                if (batch.queued > 0) {
+                    largeReplies.sent(batch.queued);
+                }
+            });
+            account();
+        }
+
+        private void account() {
+            tab.hold(frameBytes + unreservedBytes.get());
+            boolean listens = unreservedBytes.get() <= PAUSE_BYTES;
+            if (listens != channel.config().isAutoRead()) {
+                channel.config().setAutoRead(listens);
+            }
+        }
+
+        /** Unread replies hold their tenants' shares, which those tenants' other clients need. */
+        private void closeIfStuck() {
+            if (stuck) {
+                fail(new RefusedException(Refusal.STALLED, "the client does not read its replies"));
+            }
+            stuck = unsentBytes() > 0;
+        }
+
+        @Override
+        protected void dropped(Answer answer) {
+            answer.reservation().close();
         }
 
         @Override
@@ -231,7 +280,10 @@ public final class ClientPort {
 
         @Override
         protected void closed(@Nullable Throwable cause) {
-            release();
+            sessions.remove(this);
+            watchdog.cancel(false);
+            encoding.reservations.forEach(Reservation::close);
+            largeReplies.close();
             Refusal refusal = cause == null ? null : Refusal.of(cause);
             if (refusal != null) {
                 refused.accept(refusal);

@@ -3,10 +3,10 @@ package dev.hawser.transport;
 import dev.hawser.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -56,14 +56,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
 
     /** Starts reading. Call it on the event loop. */
     protected final void attach(int maxFrameBytes) {
-        channel.pipeline().addLast(
-                new LengthFieldBasedFrameDecoder(maxFrameBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES) {
-                    @Override
-                    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-                        super.channelRead(context, bytes);
-                        partlyReceived(actualReadableBytes());
-                    }
-                }, this);
+        channel.pipeline().addLast(new FrameReader(maxFrameBytes, this::buffering), this);
     }
 
     protected final void enqueue(T item) {
@@ -80,8 +73,14 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
             try {
                 channel.eventLoop().execute(drain);
             } catch (RejectedExecutionException shuttingDown) {
-                outbox.clear();
+                dropAll();
             }
+        }
+    }
+
+    private void dropAll() {
+        for (T item = outbox.poll(); item != null; item = outbox.poll()) {
+            dropped(item);
         }
     }
 
@@ -111,19 +110,22 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    /** A batch has been written; {@link #unsentBytes()} counts what the socket did not take. */
-    protected void written() {}
+    /** All that was encoded since the last call has been written. The future completes when it has left, or never will. */
+    protected void written(ChannelFuture write) {}
+
+    /** The connection closed before this item was encoded. */
+    protected void dropped(T item) {}
 
     /** The socket has taken some bytes. Called on the event loop. */
     protected void sent() {}
 
-    /** After each read: how much of an incomplete frame is held. Called on the event loop. */
-    protected void partlyReceived(int bytes) {}
+    /** A frame of this length is about to be buffered or, with 0, no longer is. Called on the event loop. */
+    protected void buffering(int bytes) {}
 
     private void drain() {
         drainScheduled.set(false);
         if (!channel.isActive()) {
-            outbox.clear();
+            dropAll();
             return;
         }
         WireWriter out = SCRATCH.get();
@@ -147,11 +149,10 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         if (batch != null) {
             int bytes = batch.readableBytes();
             unsentBytes.addAndGet(bytes);
-            channel.writeAndFlush(batch).addListener(done -> {
+            written(channel.writeAndFlush(batch).addListener(done -> {
                 unsentBytes.addAndGet(-bytes);
                 sent();
-            });
-            written();
+            }));
         }
         if (out.array().length > KEPT_SCRATCH_BYTES) {
             SCRATCH.remove();

@@ -18,6 +18,8 @@ public final class HandshakeBudget {
     static final int MAX_WAITING = 512;
     static final int BURST = 256;
     private static final long NANOS_EACH = TimeUnit.SECONDS.toNanos(1) / 50;
+    /** What {@link #reserve} returns when the handshake would have to wait too long. */
+    public static final long REFUSED = -1;
     private static final int KNOWN_HOSTS = 4096;
 
     public interface Waiter {
@@ -38,12 +40,14 @@ public final class HandshakeBudget {
             return creditNanos < NANOS_EACH;
         }
 
-        boolean take(long now) {
-            if (isEmpty(now)) {
-                return false;
+        /** May go into debt, which is how long the taker must wait. */
+        long take(long now, long patienceNanos) {
+            long wait = isEmpty(now) ? NANOS_EACH - creditNanos : 0;
+            if (wait > patienceNanos) {
+                return REFUSED;
             }
             creditNanos -= NANOS_EACH;
-            return true;
+            return wait;
         }
 
         void give(long nanos) {
@@ -73,13 +77,20 @@ public final class HandshakeBudget {
     }
 
     /** Whether the connection may start its handshake. */
-    public boolean begin(Waiter waiter, long now) {
+    boolean begin(Waiter waiter, long now) {
+        return reserve(waiter, now, 0) != REFUSED;
+    }
+
+    /** The nanoseconds after which the connection may start its handshake, or {@link #REFUSED}. */
+    public long reserve(Waiter waiter, long now, long patienceNanos) {
         Waiter evicted = null;
+        long wait;
         synchronized (this) {
             silent.remove(waiter);
             Bucket bucket = known.getOrDefault(waiter.source(), strangers);
-            if (!bucket.take(now)) {
-                return false;
+            wait = bucket.take(now, patienceNanos);
+            if (wait == REFUSED) {
+                return REFUSED;
             }
             if (shaking.size() >= MAX_WAITING) {
                 evicted = removeOldest(shaking.keySet());
@@ -87,7 +98,7 @@ public final class HandshakeBudget {
             shaking.put(waiter, bucket);
         }
         evict(evicted);
-        return true;
+        return wait;
     }
 
     /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
@@ -101,6 +112,16 @@ public final class HandshakeBudget {
             removeOldest(known.keySet());
         }
         return silent.size() + shaking.size();
+    }
+
+    /**
+     * A whole request has come with no valid key. From a host that has shown one, that counts as a success: it may be a
+     * proxy, whose other callers must not pay for this one.
+     */
+    public synchronized void spoke(Waiter waiter) {
+        if (known.containsKey(waiter.source())) {
+            succeeded(waiter);
+        }
     }
 
     public synchronized void left(Waiter waiter) {

@@ -20,8 +20,6 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     /** Above a full batch and the largest append: 1 MiB of data and 1,000 ids and types. */
     public static final int MAX_REQUEST_FRAME_BYTES = 4 << 20;
     public static final int MAX_REPLY_FRAME_BYTES = 64 << 20;
-    /** A node answers {@code OVERLOADED} to a connection's requests beyond this many unanswered ones. */
-    public static final int MAX_IN_FLIGHT = 1 << 15;
 
     /** Called on the connection's event loop, so it must not block. */
     public interface Listener {

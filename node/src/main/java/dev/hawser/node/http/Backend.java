@@ -2,8 +2,10 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Payer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** What the HTTP API needs from the cluster. */
 interface Backend {
@@ -17,9 +19,12 @@ interface Backend {
 
     Caller identify(String key);
 
+    /** Who pays for what this key asks of a tenant or, with null, of no one tenant. */
+    Payer payer(String key, @Nullable String tenant);
+
     /** Serves the request here or on another node. A refusal is a {@link Reply.Failure}, never an exception. */
     CompletableFuture<Reply> send(Request request);
 
     /** For encoding large replies, which would hold up the other sockets of a connection's thread. */
-    Executor bulk();
+    Executor bulk(Payer payer);
 }

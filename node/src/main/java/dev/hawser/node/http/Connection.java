@@ -2,6 +2,10 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
+import dev.hawser.transport.ConnectionBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -31,10 +35,9 @@ import org.jspecify.annotations.Nullable;
  * further while a request is waiting its turn. Everything here runs on the connection's thread.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-    /** Each connection may buffer this much without asking, so small requests work when memory is short. */
-    private static final int FREE_BYTES = 16 << 10;
     /** Closing on unread input resets the connection, which can destroy the refusal before the caller reads it. */
     private static final Duration LINGER = Duration.ofSeconds(5);
+    private static final int SHORT_REPLY_BYTES = 4 << 10;
     private static final byte[] EMPTY = {};
 
     private enum Phase {
@@ -43,6 +46,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     final DecoderMemory decoderMemory;
     private final HttpApi api;
+    private final ConnectionBuffers.Tab tab;
     @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
     private ChannelHandlerContext context;
     private final ArrayDeque<HttpObject> waiting = new ArrayDeque<>();
@@ -50,14 +54,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable HttpRequest head;
     private byte[] body = EMPTY;
     private int bodySize;
-    private long reserved;
+    /** Of the request that is being read or served. */
+    private Reservation reservation;
     private boolean known;
     private long deadline;
     private @Nullable Future<?> watchdog;
 
-    Connection(HttpApi api) {
+    Connection(HttpApi api, ConnectionBuffers.Tab tab) {
         this.api = api;
-        decoderMemory = new DecoderMemory(api.admission(), () -> known);
+        this.tab = tab;
+        decoderMemory = new DecoderMemory(tab);
+        reservation = api.pools().open(Payer.STRANGERS);
     }
 
     @Override
@@ -87,7 +94,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         waiting.forEach(ReferenceCountUtil::release);
         waiting.clear();
-        releaseMemory();
+        // Work that has begun is paid for until it ends, whether or not its caller waits.
+        if (phase != Phase.SERVING) {
+            reservation.close();
+        }
     }
 
     @Override
@@ -139,16 +149,28 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void begin(HttpRequest request) {
         head = request;
         allow(api.limits().transfer());
-        if (!known && api.recognises(request.headers())) {
-            known = true;
-            api.admission().recognise(context.channel());
-            context.pipeline().fireUserEventTriggered(Newcomer.RECOGNISED);
+        if (!known) {
+            recognise(api.connectionPayer(request));
         }
         checkSize(HttpUtil.getContentLength(request, 0L));
+        reservation = api.pools().open(api.requestPayer(request));
         if (HttpUtil.is100ContinueExpected(request)) {
             var _ = context
                     .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
+    }
+
+    /** The first valid key on a connection pays for it. */
+    private void recognise(Payer payer) {
+        known = !payer.equals(Payer.STRANGERS);
+        context.pipeline().fireUserEventTriggered(known ? Newcomer.Shown.VALID_KEY : Newcomer.Shown.NO_VALID_KEY);
+        if (!known) {
+            return;
+        }
+        if (!api.lobby().admit(context.channel(), payer)) {
+            throw Problem.of(reservation.refusal(Resource.CONNECTIONS));
+        }
+        tab.transferTo(payer);
     }
 
     /** Memory follows the bytes that arrive, not the length that was announced. */
@@ -157,7 +179,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         checkSize(size);
         if (size > body.length) {
             int capacity = (int) Math.max(size, Math.min(expectedSize, 2L * size));
-            if (!hold(capacity)) {
+            if (!hold((long) HttpLimits.COPIES * capacity)) {
                 throw outOfMemory();
             }
             body = Arrays.copyOf(body, capacity);
@@ -173,7 +195,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         head = null;
         body = EMPTY;
         bodySize = 0;
-        var _ = api.serve(request, whole, context.executor()).thenAccept(response -> {
+        var _ = api.serve(request, whole, context.executor(), reservation).thenAccept(response -> {
             if (context.executor().inEventLoop()) {
                 respond(request, response);
             } else {
@@ -185,17 +207,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void respond(HttpRequest request, Response answer) {
         Response.Chunks rest = answer.rest();
         if (rest != null) {
-            context.channel().closeFuture().addListener(closed -> rest.close());
+            context.channel().closeFuture().addListener(closed -> {
+                rest.close();
+                reservation.close();
+            });
             stream(request, answer, rest);
             return;
         }
-        releaseMemory();
-        // Only pages are ever large, so this never turns a saved append into a refusal.
-        Response response = hold(Response.length(answer.body())) ? answer : outOfMemory().response();
+        // Only what was read is ever withheld. A short reply is covered by the connection's slot.
+        int length = Response.length(answer.body());
+        reservation.resize(Resource.BULK_READS, 0);
+        boolean fits = reservation.resize(Resource.BYTES, length > SHORT_REPLY_BYTES ? length : 0);
+        Response response = fits || HttpApi.writes(request) ? answer : outOfMemory().response();
         boolean keepAlive = HttpUtil.isKeepAlive(request);
         allow(api.limits().transfer());
         context.writeAndFlush(whole(response, keepAlive)).addListener(written -> {
-            releaseMemory();
+            reservation.close();
             if (!keepAlive || !written.isSuccess()) {
                 close();
                 return;
@@ -236,9 +263,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void refuseEarly(Problem problem) {
         phase = Phase.DISCARDING;
         body = EMPTY;
-        releaseMemory();
+        reservation.close();
         allow(LINGER);
-        var _ = context.writeAndFlush(whole(problem.response(), false));
+        HttpRequest request = head;
+        Response refusal = request != null && EventStream.isAskedFor(request.headers())
+                ? EventStream.refuse(request.headers(), problem)
+                : problem.response();
+        var _ = context.writeAndFlush(whole(refusal, false));
     }
 
     private HttpResponse whole(Response response, boolean keepAlive) {
@@ -246,20 +277,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return Replies.whole(response, keepAlive, context.alloc());
     }
 
-    private boolean hold(int bytes) {
-        long more = Math.max(0, bytes - FREE_BYTES - reserved);
-        if (more > 0 && !(context.channel().isOpen() && api.admission().reserve(more, known))) {
-            return false;
-        }
-        reserved += more;
-        return true;
-    }
-
-    private void releaseMemory() {
-        if (reserved > 0) {
-            api.admission().release(reserved);
-            reserved = 0;
-        }
+    private boolean hold(long bytes) {
+        return context.channel().isOpen() && reservation.resize(Resource.BYTES, bytes);
     }
 
     private void allow(Duration time) {
@@ -277,7 +296,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static Problem outOfMemory() {
-        return Problem.of(ErrorCode.OVERLOADED, "this node is buffering too many large requests and replies; retry");
+    private Problem outOfMemory() {
+        return Problem.of(reservation.refusal(Resource.BYTES));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.node.http;
 
+import dev.hawser.transport.ConnectionBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -9,29 +10,24 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
- * Sits before one connection's HTTP decoder, and charges what it makes of a caller's bytes to the node's buffers: long
- * heads, and pipelined requests that wait their turn. Anyone can send those. A connection that does not fit is closed.
+ * Sits before one connection's HTTP decoder, and charges what it makes of a caller's bytes to the connection's tab: long
+ * heads, and pipelined requests that wait their turn. Anyone can send those.
  */
 final class DecoderMemory extends ChannelInboundHandlerAdapter {
-    private static final int FREE_BYTES = 16 << 10;
     /** A head is held as it arrived, in the decoder's scratch buffer, which never shrinks, and as strings. */
     private static final int COPIES_OF_A_HEAD = 3;
     private static final int PART_BYTES = 256;
     private static final int HEADER_BYTES = 100;
 
-    private final Admission admission;
-    private final BooleanSupplier known;
+    private final ConnectionBuffers.Tab tab;
     private long undecoded;
     private long longestHead;
     private long waiting;
-    private long reserved;
 
-    DecoderMemory(Admission admission, BooleanSupplier known) {
-        this.admission = admission;
-        this.known = known;
+    DecoderMemory(ConnectionBuffers.Tab tab) {
+        this.tab = tab;
     }
 
     @Override
@@ -39,14 +35,7 @@ final class DecoderMemory extends ChannelInboundHandlerAdapter {
         undecoded += ((ByteBuf) bytes).readableBytes();
         context.fireChannelRead(bytes);
         longestHead = Math.max(longestHead, undecoded);
-        long more = Math.max(0, COPIES_OF_A_HEAD * longestHead + waiting - FREE_BYTES) - reserved;
-        if (more < 0) {
-            admission.release(-more);
-        } else if (more > 0 && !(context.channel().isOpen() && admission.reserve(more, known.getAsBoolean()))) {
-            var _ = context.close();
-            return;
-        }
-        reserved += more;
+        tab.hold(COPIES_OF_A_HEAD * longestHead + waiting);
     }
 
     void decoded(HttpObject part) {
@@ -67,12 +56,6 @@ final class DecoderMemory extends ChannelInboundHandlerAdapter {
     /** No decoded part is waiting any more. */
     void drained() {
         waiting = 0;
-    }
-
-    @Override
-    public void handlerRemoved(ChannelHandlerContext context) {
-        admission.release(reserved);
-        reserved = 0;
     }
 
     private static long length(HttpHeaders headers) {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,17 +29,18 @@ final class EventStream implements Response.Chunks {
     private final boolean inPages;
     private final Duration heartbeat;
     private final Executor encoder;
-    private final Runnable closed;
     private boolean ended;
 
-    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor encoder,
-            Runnable closed) {
+    EventStream(Follower follower, FeedLease lease, FeedScope scope, Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
         this.inPages = scope.tenant() == null;
         this.heartbeat = heartbeat;
         this.encoder = encoder;
-        this.closed = closed;
+    }
+
+    static boolean isAskedFor(HttpHeaders request) {
+        return request.get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(TYPE);
     }
 
     /**
@@ -85,8 +87,6 @@ final class EventStream implements Response.Chunks {
     @Override
     public void close() {
         follower.close();
-        lease.close();
-        closed.run();
     }
 
     private List<ByteBuffer> messages(FeedBatch batch) {

@@ -1,20 +1,16 @@
 package dev.hawser.node.http;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.ReadAhead;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
 
 /** Feeds, as pages or as server-sent events, and their named positions. */
 final class FeedEndpoints {
@@ -23,22 +19,11 @@ final class FeedEndpoints {
     private final Backend backend;
     private final Feeds.Sender sender;
     private final HttpLimits limits;
-    /** Counted apart, so that open event streams never shut out pages. */
-    private final Semaphore pages;
-    private final Semaphore streams;
-    private final AtomicLong memory;
 
     FeedEndpoints(Backend backend, HttpLimits limits, ReadAhead ahead) {
         sender = ahead.over(backend::send);
         this.backend = backend;
         this.limits = limits;
-        pages = new Semaphore(limits.feeds());
-        streams = new Semaphore(limits.feeds());
-        memory = new AtomicLong(limits.bufferedBytes());
-    }
-
-    int openStreams() {
-        return limits.feeds() - streams.availablePermits();
     }
 
     CompletableFuture<Response> ofAllTenants(Call call) {
@@ -84,7 +69,8 @@ final class FeedEndpoints {
     }
 
     private Feeds feeds(Call call) {
-        return new Feeds(backend::send, call.key(), backend.cluster(), call.loop());
+        return new Feeds(request -> backend.send(request).thenApply(call::keep), call.key(), backend.cluster(),
+                call.loop());
     }
 
     private CompletableFuture<Response> serve(Call call, FeedScope scope) {
@@ -92,42 +78,27 @@ final class FeedEndpoints {
         call.target().allow("cursor", "limit");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
-        FeedLease lease = new FeedLease(sender, memory, limits.bufferedBytes());
+        FeedLease lease = new FeedLease(sender, call.reservation());
+        Executor bulk = backend.bulk(call.reservation().payer());
         // A new one looks up the feed's shards, and so checks the key, before it takes any page that was read ahead.
-        Feeds feeds = new Feeds(lease, key, backend.cluster(), backend.bulk());
-        if (!call.headers().get(HttpHeaderNames.ACCEPT, "").toLowerCase(Locale.ROOT).contains(EventStream.TYPE)) {
-            acquire(pages, "feed pages");
-            return feeds.pageAsync(scope, cursor, limit).whenComplete((_, _) -> {
-                lease.close();
-                pages.release();
-            }).thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
+        Feeds feeds = new Feeds(lease, key, backend.cluster(), bulk);
+        if (!EventStream.isAskedFor(call.headers())) {
+            call.reserve(Resource.BULK_READS, 1);
+            return feeds.pageAsync(scope, cursor, limit)
+                    .thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
         String lastSeen = call.headers().get(EventStream.LAST_ID, "");
         CompletableFuture<Response> opened;
         try {
-            opened = follow(feeds, lease, scope, lastSeen.isEmpty() ? cursor : lastSeen);
+            call.reserve(Resource.STREAMS, 1);
+            opened = feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen)
+                    .thenApply(
+                            follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk).response());
         } catch (Problem refusal) {
             opened = CompletableFuture.failedFuture(refusal);
         }
         return opened.exceptionally(error -> EventStream.refuse(call.headers(), Problem.from(error, false)));
-    }
-
-    private CompletableFuture<Response> follow(Feeds feeds, FeedLease lease, FeedScope scope, @Nullable String cursor) {
-        acquire(streams, "event streams");
-        return feeds.followAsync(scope, cursor).whenComplete((_, error) -> {
-            if (error != null) {
-                streams.release();
-            }
-        }).thenApply(follower -> new EventStream(follower, lease, scope, limits.heartbeat(), backend.bulk(),
-                streams::release).response());
-    }
-
-    private void acquire(Semaphore permits, String what) {
-        if (!permits.tryAcquire()) {
-            throw Problem.of(ErrorCode.OVERLOADED,
-                    "this node is already serving " + limits.feeds() + " " + what + "; retry, or use another node");
-        }
     }
 
     static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {

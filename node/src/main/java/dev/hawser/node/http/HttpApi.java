@@ -1,37 +1,52 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.transport.ConnectionBuffers;
+import dev.hawser.transport.Lobby;
+import dev.hawser.transport.Refusal;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The paths that a node serves, and what its HTTP connections share. */
 final class HttpApi {
     private static final String TENANT = "/v1/tenants/{tenant}";
     private static final String STREAM = TENANT + "/streams/{stream}";
+    /** Pages read ahead are a cache beside the pool: whoever finds it full only waits for each page. */
+    private static final int READ_AHEAD_PART = 4;
 
     private final Backend backend;
     private final HttpLimits limits;
-    private final Admission admission;
-    private final FeedEndpoints feeds;
+    private final Pools pools;
+    private final ConnectionBuffers buffers;
+    private final Lobby lobby;
+    private final LongAdder connections = new LongAdder();
     private final Router router = new Router();
     private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
 
-    HttpApi(Backend backend, HttpLimits limits) {
+    HttpApi(Backend backend, HttpLimits limits, ConnectionBuffers buffers, Consumer<Refusal> refused) {
         this.backend = backend;
         this.limits = limits;
-        admission = new Admission(limits);
-        ReadAhead ahead = new ReadAhead(limits.bufferedBytes() / 2);
-        feeds = new FeedEndpoints(backend, limits, ahead);
+        this.buffers = buffers;
+        pools = buffers.pools();
+        lobby = new Lobby(pools, refused);
+        ReadAhead ahead = new ReadAhead(pools.get(Resource.BYTES).capacity() / READ_AHEAD_PART);
+        FeedEndpoints feeds = new FeedEndpoints(backend, limits, ahead);
         StreamEndpoints streams = new StreamEndpoints(backend, ahead);
         router.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
@@ -44,9 +59,12 @@ final class HttpApi {
                 .add("GET", "/healthz", call -> CompletableFuture.completedFuture(Response.text("alive\n")));
     }
 
-    /** Speaks HTTP on an admitted channel, after whatever its pipeline already holds. */
+    /** Speaks HTTP on a new channel, after whatever its pipeline already holds. */
     void attach(Channel channel) {
-        Connection connection = new Connection(this);
+        connections.increment();
+        channel.closeFuture().addListener(_ -> connections.decrement());
+        lobby.enter(channel);
+        Connection connection = new Connection(this, buffers.open(channel));
         channel.pipeline().addLast(connection.decoderMemory, new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.HEAD_BYTES).setMaxHeaderSize(HttpLimits.HEAD_BYTES)
                 .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
@@ -55,22 +73,38 @@ final class HttpApi {
     }
 
     /** Never fails: every error becomes a problem response. */
-    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Executor loop) {
+    CompletableFuture<Response> serve(HttpRequest request, byte[] body, Executor loop, Reservation reservation) {
         CompletableFuture<Response> response;
         try {
             Target target = Target.parse(request.uri());
             response = router.find(request.method().name(), target.path())
-                    .serve(new Call(target, request.headers(), body, loop));
+                    .serve(new Call(target, request.headers(), body, loop, reservation));
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
-        boolean writes = request.method().equals(HttpMethod.POST) || request.method().equals(HttpMethod.PUT);
+        boolean writes = writes(request);
         return response.exceptionally(error -> Problem.from(error, writes).response());
     }
 
-    boolean recognises(HttpHeaders headers) {
-        String key = Call.credentials(headers, "Bearer");
-        return key != null && backend.identify(key) != Backend.Caller.STRANGER;
+    static boolean writes(HttpRequest request) {
+        return request.method().equals(HttpMethod.POST) || request.method().equals(HttpMethod.PUT);
+    }
+
+    Payer connectionPayer(HttpRequest request) {
+        return backend.payer(Call.anyKey(request.headers()), null);
+    }
+
+    Payer requestPayer(HttpRequest request) {
+        return backend.payer(Call.anyKey(request.headers()), tenantOf(request));
+    }
+
+    private static @Nullable String tenantOf(HttpRequest request) {
+        try {
+            List<String> path = Target.parse(request.uri()).path();
+            return path.size() > 2 && path.get(1).equals("tenants") ? path.get(2) : null;
+        } catch (Problem refusedLater) {
+            return null;
+        }
     }
 
     void count(int status) {
@@ -81,8 +115,8 @@ final class HttpApi {
         return responses;
     }
 
-    int eventStreams() {
-        return feeds.openStreams();
+    long connections() {
+        return connections.sum();
     }
 
     Router router() {
@@ -93,7 +127,11 @@ final class HttpApi {
         return limits;
     }
 
-    Admission admission() {
-        return admission;
+    Pools pools() {
+        return pools;
+    }
+
+    Lobby lobby() {
+        return lobby;
     }
 }

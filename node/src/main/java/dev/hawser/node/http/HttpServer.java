@@ -4,10 +4,13 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Payer;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.node.Node;
+import dev.hawser.node.NodeThreads;
+import dev.hawser.node.PayerRules;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Sockets;
@@ -18,8 +21,9 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,7 @@ public final class HttpServer implements AutoCloseable {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
 
     private final HandshakeBudget handshakes = new HandshakeBudget();
+    private final Set<Channel> open = ConcurrentHashMap.newKeySet();
     private final Node node;
     private final Channel listening;
     private @Nullable HttpApi api;
@@ -49,19 +54,16 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         listening.close().awaitUninterruptibly();
-        List<Channel> open;
-        synchronized (this) {
-            open = api == null ? List.of() : api.admission().channels();
-        }
         open.stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
     }
 
     private void accept(Channel channel) {
-        HttpApi shared = api();
-        if (shared.admission().admit(channel) && channel.parent().isOpen()) {
+        open.add(channel);
+        channel.closeFuture().addListener(_ -> open.remove(channel));
+        if (channel.parent().isOpen()) {
             channel.pipeline().addLast(new Newcomer(channel, ((InetSocketAddress) channel.remoteAddress()).getAddress(),
                     handshakes, () -> tls().newHandler(channel.alloc()), node.refusals()));
-            shared.attach(channel);
+            api().attach(channel);
         } else {
             var _ = channel.close();
         }
@@ -90,12 +92,12 @@ public final class HttpServer implements AutoCloseable {
             if (node.isKeyRetired()) {
                 reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node's key is retired; call another node"));
             } else {
-                client.send(request, reply);
+                node.forward(request, client::send, reply);
             }
         });
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
-                node.threads().offload(true));
-        HttpApi api = new HttpApi(backend, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
+                node.threads());
+        HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals());
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
         api.router().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
@@ -104,11 +106,21 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private record NodeBackend(String cluster, Directory directory, Forwarder forwarder,
-            Executor bulk) implements Backend {
+            NodeThreads threads) implements Backend {
         @Override
         public Caller identify(String key) {
             Credential credential = Pass.isOne(key) ? null : directory.authenticate(key);
             return credential == null ? Caller.STRANGER : credential.admin() ? Caller.ADMIN : Caller.KNOWN;
+        }
+
+        @Override
+        public Payer payer(String key, @Nullable String tenant) {
+            return Pass.isOne(key) ? Payer.STRANGERS : new PayerRules(directory).of(key, tenant);
+        }
+
+        @Override
+        public Executor bulk(Payer payer) {
+            return threads.bulk(payer);
         }
 
         @Override

@@ -2,6 +2,9 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.pools.Pool;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.engine.Counters;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.node.Latencies;
@@ -27,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,6 +47,7 @@ final class Metrics {
         metrics.rejections(node, report);
         metrics.replicas(report);
         metrics.health(node, report);
+        metrics.pools(node.pools());
         metrics.http(api, forwarded);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
@@ -123,13 +128,27 @@ final class Metrics {
                 (double) ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000);
     }
 
+    private void pools(Pools pools) {
+        gauge("pool_capacity", "The size of each pool that callers share.", byPool(pools, Pool::capacity));
+        gauge("pool_used", "How much of each pool is reserved.", byPool(pools, Pool::used));
+        gauge("pool_largest_holding", "The most that one payer holds of each pool.",
+                byPool(pools, Pool::largestHolding));
+        counter("pool_refusals", "Reservations that each pool refused.", byPool(pools, Pool::refusals));
+    }
+
+    private static Map<Labels, Long> byPool(Pools pools, Function<Pool, Long> value) {
+        return Stream.of(Resource.values())
+                .collect(Collectors.toMap(each -> Labels.of("pool", each.code()), value.compose(pools::get)));
+    }
+
     private void http(HttpApi api, long forwarded) {
         counter("http_responses", "HTTP responses sent.", api.responsesByStatus().entrySet().stream().collect(
                 Collectors.toMap(each -> Labels.of("status", each.getKey().toString()),
                         each -> each.getValue().sum())));
         counter("http_forwarded", "Requests passed on for HTTP callers.", forwarded);
-        gauge("http_connections", "Open HTTP connections.", api.admission().connections());
-        gauge("http_event_streams", "Feeds being followed as server-sent events.", api.eventStreams());
+        gauge("http_connections", "Open HTTP connections.", (double) api.connections());
+        gauge("http_event_streams", "Feeds being followed as server-sent events.",
+                (double) api.pools().get(Resource.STREAMS).used());
     }
 
     private void counter(String name, String help, Number value) {
@@ -152,7 +171,13 @@ final class Metrics {
     }
 
     private void gauge(String name, String help, double value) {
-        all.metricSnapshot(GaugeSnapshot.builder().name("hawser_" + name).help(help)
-                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build()).build());
+        gauge(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void gauge(String name, String help, Map<Labels, ? extends Number> values) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("hawser_" + name).help(help);
+        values.forEach((labels, value) -> gauge
+                .dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+        all.metricSnapshot(gauge.build());
     }
 }

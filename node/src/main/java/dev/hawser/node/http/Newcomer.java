@@ -2,22 +2,30 @@ package dev.hawser.node.http;
 
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Refusal;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A connection until it shows a valid key. Its first bytes are charged to the port's {@link HandshakeBudget}. Anyone
- * can finish a handshake here, so only the key earns the refund.
+ * A connection until it shows a valid key. Its first bytes are charged to the port's {@link HandshakeBudget}. Behind a
+ * proxy, good and bad callers share one host and look alike until after the handshake, so one that is over the rate
+ * waits its turn: a caller that loops then slows itself down, and nobody is refused.
  */
 final class Newcomer extends ChannelInboundHandlerAdapter implements HandshakeBudget.Waiter {
-    /** The pipeline event that says that the caller has shown one. */
-    static final Object RECOGNISED = new Object();
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** The pipeline events that say what a request's head has shown. */
+    enum Shown {
+        VALID_KEY, NO_VALID_KEY
+    }
 
     private final Channel channel;
     private final InetAddress source;
@@ -25,6 +33,8 @@ final class Newcomer extends ChannelInboundHandlerAdapter implements HandshakeBu
     private final Supplier<ChannelHandler> tls;
     private final Consumer<Refusal> refused;
     private boolean shaking;
+    /** What has arrived while the handshake waits. */
+    private final List<Object> early = new ArrayList<>();
 
     Newcomer(Channel channel, InetAddress source, HandshakeBudget budget, Supplier<ChannelHandler> tls,
             Consumer<Refusal> refused) {
@@ -37,23 +47,52 @@ final class Newcomer extends ChannelInboundHandlerAdapter implements HandshakeBu
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (!shaking) {
-            if (!budget.begin(this, context.executor().ticker().nanoTime())) {
-                ((ByteBuf) bytes).release();
-                refuse(Refusal.HANDSHAKE_RATE);
-                return;
-            }
+        if (shaking) {
+            context.fireChannelRead(bytes);
+            return;
+        }
+        early.add(bytes);
+        if (early.size() > 1) {
+            return;
+        }
+        long wait = budget.reserve(this, context.executor().ticker().nanoTime(), PATIENCE_NANOS);
+        if (wait == HandshakeBudget.REFUSED) {
+            refuse(Refusal.HANDSHAKE_RATE);
+        } else if (wait == 0) {
+            shakeHands(context);
+        } else {
+            channel.config().setAutoRead(false);
+            var _ = context.executor().schedule(() -> shakeHands(context), wait, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        // A decoder that has been given nothing would ask for more.
+        if (shaking) {
+            context.fireChannelReadComplete();
+        }
+    }
+
+    private void shakeHands(ChannelHandlerContext context) {
+        if (channel.isOpen()) {
             shaking = true;
             context.pipeline().addAfter(context.name(), null, tls.get());
+            channel.config().setAutoRead(true);
+            List<Object> first = List.copyOf(early);
+            early.clear();
+            first.forEach(context::fireChannelRead);
+            context.fireChannelReadComplete();
         }
-        context.fireChannelRead(bytes);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (RECOGNISED.equals(event)) {
+        if (event == Shown.VALID_KEY) {
             budget.succeeded(this);
             context.pipeline().remove(this);
+        } else if (event == Shown.NO_VALID_KEY) {
+            budget.spoke(this);
         } else {
             context.fireUserEventTriggered(event);
         }
@@ -62,6 +101,8 @@ final class Newcomer extends ChannelInboundHandlerAdapter implements HandshakeBu
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         budget.left(this);
+        early.forEach(ReferenceCountUtil::release);
+        early.clear();
     }
 
     @Override

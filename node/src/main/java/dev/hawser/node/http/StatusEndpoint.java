@@ -1,18 +1,20 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.HawserClient;
 import dev.hawser.node.admin.AdminClient;
 import dev.hawser.node.http.status.StatusPage;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the status page to admins. It asks the other nodes with the caller's key, which each checks. */
 final class StatusEndpoint implements Router.Endpoint {
+    /** The reports of hundreds of nodes, and the page that is made of them. */
+    private static final int PAGE_BYTES = 4 << 20;
+
     private final Backend backend;
     private final HawserClient client;
 
@@ -24,7 +26,8 @@ final class StatusEndpoint implements Router.Endpoint {
 
     @Override
     public CompletableFuture<Response> serve(Call call) {
-        String key = key(call);
+        // Only this page takes a password. A browser resends one unasked, which would let other sites write events.
+        String key = Call.anyKey(call.headers());
         Backend.Caller caller = backend.identify(key);
         if (caller != Backend.Caller.ADMIN) {
             throw Problem.of(caller == Backend.Caller.KNOWN ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHENTICATED,
@@ -36,25 +39,12 @@ final class StatusEndpoint implements Router.Endpoint {
         if (view != null && !view.equals("nodes")) {
             throw Problem.badRequest("view must be nodes or left out, not " + Problem.quote(view));
         }
+        call.reserve(Resource.BYTES, PAGE_BYTES);
         return new AdminClient(client.withKey(key)).status().thenApplyAsync(status -> {
             StatusPage page = new StatusPage(status, backend.cluster(), Instant.now());
             return new Response(200, "text/html; charset=utf-8",
                     (view == null ? page.overview() : page.allNodes()).getBytes(StandardCharsets.UTF_8),
                     Map.of("content-security-policy", StatusPage.CONTENT_SECURITY_POLICY));
-        }, backend.bulk());
-    }
-
-    /** Only this page takes a password. A browser resends one unasked, which would let other sites write events. */
-    private static String key(Call call) {
-        String basic = Call.credentials(call.headers(), "Basic");
-        if (basic == null) {
-            return Objects.requireNonNullElse(Call.credentials(call.headers(), "Bearer"), "");
-        }
-        try {
-            String pair = new String(Base64.getDecoder().decode(basic), StandardCharsets.UTF_8);
-            return pair.substring(pair.indexOf(':') + 1).strip();
-        } catch (IllegalArgumentException notBase64) {
-            return "";
-        }
+        }, backend.bulk(call.reservation().payer()));
     }
 }

@@ -44,9 +44,11 @@ final class StreamEndpoints {
         Request.Read read = new Request.Read(key, call.tenant(), call.name("stream name", 4),
                 empty ? Request.Read.PAST_THE_END : from, target.limit(), backward && !empty, target.text("token"));
         return pages.read(read).thenCompose(reply -> {
-            Reply.Page page = Problem.expect(Reply.Page.class, reply);
+            Reply.Page page = Problem.expect(Reply.Page.class, call.keep(reply));
             return CompletableFuture.supplyAsync(() -> page(page),
-                    StoredEvent.memory(page.events()) > SHORT_PAGE_BYTES ? backend.bulk() : call.loop());
+                    StoredEvent.memory(page.events()) > SHORT_PAGE_BYTES
+                            ? backend.bulk(call.reservation().payer())
+                            : call.loop());
         });
     }
 
@@ -60,7 +62,7 @@ final class StreamEndpoints {
             throw Problem.badRequest("name the event with either version, from 1, or id");
         }
         return backend.send(Request.Call.receipt(key, call.tenant(), call.name("stream name", 4), version, id))
-                .thenApply(reply -> Response.json(200, Problem.expect(Reply.Result.class, reply).body()));
+                .thenApply(reply -> Response.json(200, Problem.expect(Reply.Result.class, call.keep(reply)).body()));
     }
 
     private static boolean backward(Target target) {

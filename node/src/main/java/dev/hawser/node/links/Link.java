@@ -160,7 +160,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     }
 
     @Override
-    protected void partlyReceived(int bytes) {
+    protected void buffering(int bytes) {
         if (!everAdmitted && bytes > MAX_HELLO_BYTES && isOpen()) {
             fail(new RefusedException(Refusal.OVERSIZED, "a frame before the link is admitted"));
         }

@@ -1,15 +1,18 @@
 package dev.hawser.node.proofs;
 
+import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.Grounds;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@link ProofOperations}. Each call needs a credential that may read the tenant. */
 public record ProofCalls(HawserClient client, String tenant) {
@@ -17,6 +20,18 @@ public record ProofCalls(HawserClient client, String tenant) {
     static final String GROUNDS = "proof-grounds";
     public static final String ATTEST = "proof-attest";
     static final String PAGE = "proof-page";
+
+    /** The tenant that a call asks for proofs about, or null if it is another kind of call, or is malformed. */
+    public static @Nullable String tenantOf(Request.Call call) {
+        if (!call.operation().equals(Request.Call.RECEIPT) && !call.operation().startsWith("proof-")) {
+            return null;
+        }
+        try {
+            return new WireReader(call.body()).string();
+        } catch (MalformedException refusedLater) {
+            return null;
+        }
+    }
 
     /** At a replica of the shard: a checkpoint that covers every append acknowledged before this call. */
     public CompletableFuture<Checkpoint> checkpoint(int node, int shard) {

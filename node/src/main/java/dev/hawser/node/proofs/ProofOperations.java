@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Resource;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
@@ -31,14 +32,16 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Serves receipts, and the parts that an export is made of. None of it writes anything. */
 public final class ProofOperations {
     private static final int CHECKPOINT_SECONDS = 5;
-    private static final int PAGES_AT_ONCE = 4;
+    /** A page ends with the entry that takes it past 1 MiB, and is copied once. */
+    private static final int PAGE_BYTES = 4 << 20;
+    /** JSON may spell a byte in six, and the text is copied twice on its way out. */
+    private static final int RECEIPT_BYTES_PER_BYTE = 20;
 
     private interface Operation {
         byte[] serve(ProofCalls caller, Tenant tenant, WireReader in) throws Exception;
@@ -48,8 +51,6 @@ public final class ProofOperations {
     private final Directory directory;
     private final HawserClient client;
     private final GroundsGatherer gatherer;
-    /** Exports wait for each other, and not appends for exports. */
-    private final Semaphore pageReaders = new Semaphore(PAGES_AT_ONCE, true);
 
     private ProofOperations(Engine engine, HawserClient client) {
         this.engine = engine;
@@ -84,6 +85,7 @@ public final class ProofOperations {
     }
 
     private byte[] receipt(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        Operations.reserve(Resource.PROOFS, 1);
         String stream = in.string();
         long version = in.number();
         String id = in.optional(WireReader::string);
@@ -101,6 +103,7 @@ public final class ProofOperations {
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + version : "event with that id"));
         }
+        Operations.reserve(Resource.BYTES, (long) RECEIPT_BYTES_PER_BYTE * batch.weight());
         if (id != null) {
             version = batch.firstVersion() + batch.draft().events().stream().map(Event::id).toList().indexOf(id);
         }
@@ -118,6 +121,7 @@ public final class ProofOperations {
     }
 
     private byte[] grounds(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        Operations.reserve(Resource.PROOFS, 1);
         return gatherer.gather(caller, tenant, claims(tenant, in)).write(new WireWriter()).toBytes();
     }
 
@@ -127,7 +131,7 @@ public final class ProofOperations {
         return out.toBytes();
     }
 
-    private byte[] page(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+    private byte[] page(ProofCalls caller, Tenant tenant, WireReader in) {
         Claim covering = Claim.read(in);
         int shard = own(tenant, covering.shard());
         long first = in.number();
@@ -138,12 +142,9 @@ public final class ProofOperations {
         if (slot == null || !slot.position().equals(covering.position())) {
             throw refusal(ErrorCode.BEHIND, "this node does not hold that entry of shard " + shard);
         }
-        pageReaders.acquire();
-        try {
-            return ExportPage.encode(index -> run(shard, index), tenant.id(), first, last);
-        } finally {
-            pageReaders.release();
-        }
+        Operations.reserve(Resource.PROOFS, 1);
+        return Operations.inTurn(PAGE_BYTES,
+                () -> ExportPage.encode(index -> run(shard, index), tenant.id(), first, last));
     }
 
     private Run run(int shard, long index) {

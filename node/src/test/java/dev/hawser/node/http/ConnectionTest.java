@@ -9,25 +9,31 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Resource;
+import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Refusal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connection handling, with a backend whose replies the test releases by hand. */
 class ConnectionTest implements Backend {
@@ -36,8 +42,16 @@ class ConnectionTest implements Backend {
 
     private final List<Request> requests = new ArrayList<>();
     private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
-    private final HttpApi api = new HttpApi(this,
-            new HttpLimits(3, 1 << 20, 1, Duration.ofSeconds(60), Duration.ofSeconds(30), Duration.ofSeconds(15)));
+    private final List<Refusal> refusals = new ArrayList<>();
+    /** The lobby holds four connections, and a lone tenant gets six. */
+    private final Pools pools = new Pools(resource -> switch (resource) {
+        case BYTES -> 2 << 20;
+        case BUFFERS -> 400 << 10;
+        default -> 8;
+    });
+    private final HttpApi api = new HttpApi(this, HttpLimits.DEFAULTS, new ConnectionBuffers(pools, refusals::add),
+            refusals::add);
+    private long now = TimeUnit.DAYS.toNanos(1);
 
     @Override
     public String cluster() {
@@ -57,7 +71,12 @@ class ConnectionTest implements Backend {
     }
 
     @Override
-    public Executor bulk() {
+    public Payer payer(String key, String tenant) {
+        return key.equals("good") || key.equals("other") ? Payer.tenant(key) : Payer.STRANGERS;
+    }
+
+    @Override
+    public Executor bulk(Payer payer) {
         return Runnable::run;
     }
 
@@ -77,7 +96,7 @@ class ConnectionTest implements Backend {
         String out = exchange(channel, post("good", 1L << 40).replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n"));
         assertTrue(out.startsWith("HTTP/1.1 413") && out.contains("too_large") && out.contains("close"), out);
         assertEquals("", exchange(channel, "x".repeat(100_000)));
-        assertEquals(0, api.admission().bufferedBytes());
+        assertEquals(0, heldBytes());
         pass(channel, 10);
         assertFalse(channel.isOpen());
         assertEquals(List.of(), requests);
@@ -99,30 +118,76 @@ class ConnectionTest implements Backend {
         assertTrue(exchange(open(), post("bad", 400_000) + part).startsWith("HTTP/1.1 429"));
         EmbeddedChannel known = open();
         assertEquals("", exchange(known, post("good", 400_000) + part));
-        assertTrue(api.admission().bufferedBytes() > 0);
+        assertTrue(heldBytes() > 0);
         assertTrue(
                 exchange(open(), post("good", 900_000) + part + part + "x".repeat(200_000)).startsWith("HTTP/1.1 429"));
         pass(known, 35);
         assertFalse(known.isOpen());
-        assertEquals(0, api.admission().bufferedBytes());
+        assertEquals(0, heldBytes());
+    }
+
+    @Test
+    void halfSentBodiesTakeOnlyTheirOwnTenantsShare() {
+        List<String> answers = IntStream.range(0, 6)
+                .mapToObj(_ -> exchange(open(), post("good", 200_000) + "x".repeat(199_000))).toList();
+        assertTrue(answers.getFirst().isEmpty() && answers.getLast().startsWith("HTTP/1.1 429"), answers.toString());
+        String body = "{\"events\":[{\"data\":\"" + "x".repeat(40_000) + "\"}]}";
+        EmbeddedChannel neighbour = open();
+        assertEquals("", exchange(neighbour, post("other", body.length()) + body));
+        assertTrue(answer(neighbour, new Reply.Appended(1, "tok", 1)).startsWith("HTTP/1.1 201"));
+    }
+
+    @Test
+    void aCallerThatLeavesPaysUntilItsWorkEnds() {
+        EmbeddedChannel channel = open();
+        exchange(channel, post("good", BODY.length()) + BODY);
+        channel.close();
+        assertTrue(heldBytes() > 0);
+        answer(channel, new Reply.Appended(1, "tok", 1));
+        assertEquals(0, heldBytes());
     }
 
     @Test
     void handshakesAreRationedAndAKeyEarnsItsHostARationOfItsOwn() {
         HandshakeBudget budget = new HandshakeBudget();
-        List<Refusal> refusals = new ArrayList<>();
         BiPredicate<Integer, String> served = (host, key) -> {
-            EmbeddedChannel channel = open();
-            channel.pipeline().addFirst(new Newcomer(channel, InetAddress.ofLiteral("192.0.2." + host), budget,
-                    ChannelInboundHandlerAdapter::new, refusals::add));
+            EmbeddedChannel channel = arrive(budget, host);
             String out = exchange(channel, get("/healthz").replace("good", key));
             var _ = channel.close();
             return out.startsWith("HTTP/1.1 200");
         };
         assertTrue(served.test(1, "good"));
-        assertTrue(IntStream.range(0, 100_000).anyMatch(_ -> !served.test(2, "bad")), "strangers are never refused");
+        assertTrue(IntStream.range(0, 100_000).anyMatch(_ -> !served.test(2, "bad") && !refusals.isEmpty()),
+                "strangers are never refused");
         assertEquals(List.of(Refusal.HANDSHAKE_RATE), refusals);
         assertTrue(IntStream.range(0, 1000).allMatch(_ -> served.test(1, "good")));
+    }
+
+    /** Each call is a new connection from the proxy's address, and each caller waits for its answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void behindAProxyACallerThatLoopsOnAWrongKeyFailsNoGoodCaller(boolean proxyIsKnown) {
+        HandshakeBudget budget = new HandshakeBudget();
+        long start = now;
+        Predicate<String> served = key -> {
+            EmbeddedChannel channel = arrive(budget, 1);
+            String out = exchange(channel, get("/healthz").replace("good", key));
+            while (out.isEmpty() && channel.isOpen()) {
+                now += 1_000_000;
+                channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+                channel.runPendingTasks();
+                out = exchange(channel, "");
+            }
+            var _ = channel.close();
+            return out.startsWith("HTTP/1.1 200");
+        };
+        assertTrue(!proxyIsKnown || served.test("good"));
+        for (int round = 0; round < 8; round++) {
+            IntStream.range(0, 500).forEach(_ -> served.test("bad"));
+            assertTrue(served.test("good"), "round " + round);
+        }
+        assertEquals(List.of(), refusals);
+        assertTrue(now > start, "the loop was never slowed");
     }
 
     @Test
@@ -138,9 +203,9 @@ class ConnectionTest implements Backend {
         EmbeddedChannel second = open();
         exchange(first, head);
         exchange(second, head);
-        assertEquals(List.of(true, false), List.of(first.isOpen(), second.isOpen()));
-        first.close();
-        assertEquals(0, api.admission().bufferedBytes());
+        assertEquals(List.of(false, true), List.of(first.isOpen(), second.isOpen()));
+        second.close();
+        assertEquals(0, heldBytes());
     }
 
     @Test
@@ -149,20 +214,30 @@ class ConnectionTest implements Backend {
         String next = "GET / HTTP/1.1\r\n" + "a:\r\n".repeat(90) + "\r\n";
         exchange(channel, post("bad", BODY.length()) + BODY + next.repeat(100));
         assertFalse(channel.isOpen());
-        assertEquals(0, api.admission().bufferedBytes());
+        answer(channel, new Reply.Appended(1, "tok", 1));
+        assertEquals(0, heldBytes());
     }
 
     @Test
     void strangersMakeWayWhenConnectionsRunOut() {
         EmbeddedChannel known = open();
         exchange(known, get("/healthz"));
-        EmbeddedChannel oldest = open();
-        EmbeddedChannel second = open();
-        EmbeddedChannel third = open();
-        assertEquals(List.of(true, false, true), List.of(known.isOpen(), oldest.isOpen(), second.isOpen()));
-        exchange(second, get("/healthz"));
-        exchange(third, get("/healthz"));
-        assertFalse(api.admission().admit(new EmbeddedChannel(DefaultChannelId.newInstance())));
+        List<EmbeddedChannel> strangers = IntStream.range(0, 5).mapToObj(_ -> open()).toList();
+        assertTrue(known.isOpen());
+        assertEquals(List.of(false, true, true, true, true), strangers.stream().map(Channel::isOpen).toList());
+    }
+
+    @Test
+    void aTenantGetsOnlyItsShareOfConnections() {
+        List<EmbeddedChannel> own = new ArrayList<>();
+        List<String> answers = IntStream.range(0, 8).mapToObj(_ -> {
+            own.add(open());
+            return exchange(own.getLast(), get("/healthz")).substring(9, 12);
+        }).toList();
+        assertEquals(List.of("200", "200", "200", "200", "200", "200", "429", "429"), answers);
+        assertTrue(exchange(open(), get("/healthz").replace("good", "other")).startsWith("HTTP/1.1 200"));
+        own.forEach(Channel::close);
+        assertEquals(1, pools.get(Resource.CONNECTIONS).used());
     }
 
     @Test
@@ -212,17 +287,31 @@ class ConnectionTest implements Backend {
         assertEquals(List.of(), requests);
     }
 
+    /** Every channel has a clock of its own, which starts at {@link #now}. */
     private EmbeddedChannel open() {
         EmbeddedChannel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
         channel.freezeTime();
-        assertTrue(api.admission().admit(channel));
+        channel.advanceTimeBy(now - channel.eventLoop().ticker().nanoTime(), TimeUnit.NANOSECONDS);
         api.attach(channel);
+        return channel;
+    }
+
+    private long heldBytes() {
+        return pools.get(Resource.BYTES).used() + pools.get(Resource.BUFFERS).used();
+    }
+
+    /** A connection from a host that has yet to shake hands. */
+    private EmbeddedChannel arrive(HandshakeBudget budget, int host) {
+        EmbeddedChannel channel = open();
+        channel.pipeline().addFirst(new Newcomer(channel, InetAddress.ofLiteral("192.0.2." + host), budget,
+                ChannelInboundHandlerAdapter::new, refusals::add));
         return channel;
     }
 
     private String answer(EmbeddedChannel channel, Reply reply) {
         replies.getLast().complete(reply);
-        return exchange(channel, "");
+        channel.runPendingTasks();
+        return channel.isOpen() ? exchange(channel, "") : "";
     }
 
     private static void pass(EmbeddedChannel channel, int seconds) {

@@ -8,16 +8,21 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FeedLeaseTest {
     private static final int MIB = 1 << 20;
 
-    private final AtomicLong available = new AtomicLong(2 * MIB);
+    /** A tenant's share holds two pages of 1 MiB, at three copies each. */
+    private final Pools pools = new Pools(_ -> 10L * MIB);
+    private final List<Reservation> reservations = new ArrayList<>();
 
     @Test
     void aStalledReaderHoldsItsShareUntilItReadsOrLeaves() {
@@ -32,10 +37,9 @@ class FeedLeaseTest {
 
         stalled.sent();
         assertTrue(fetch(other, MIB));
-        stalled.close();
-        other.close();
+        reservations.forEach(Reservation::close);
         assertFalse(fetch(stalled, MIB));
-        assertEquals(2 * MIB, available.get());
+        assertEquals(0, pools.get(Resource.BYTES).used());
     }
 
     @Test
@@ -44,10 +48,10 @@ class FeedLeaseTest {
         FeedLease lease = new FeedLease(request -> {
             limits.add(((Request.Feed) request).limit());
             return CompletableFuture.completedFuture(new Reply.FeedPage(List.of(), 0, false));
-        }, available, 2 * MIB);
+        }, reserve());
         Request request = new Request.Feed("key", "t", null, 0, 0, 500, 0);
         lease.send(request).join();
-        assertTrue(fetch(lease(), 3 * MIB / 2));
+        assertTrue(fetch(lease(), MIB) && fetch(lease(), MIB));
         lease.send(request).join();
         assertEquals(List.of(500, 8), limits);
     }
@@ -57,7 +61,12 @@ class FeedLeaseTest {
         return new FeedLease(request -> CompletableFuture.completedFuture(new Reply.FeedPage(List.of(
                 new StoredEvent("t", "s", 1, 1, 0,
                         Event.binary("id", "", new byte[(int) ((Request.Feed) request).after()]))),
-                1, false)), available, 2 * MIB);
+                1, false)), reserve());
+    }
+
+    private Reservation reserve() {
+        reservations.add(pools.open(Payer.tenant("t")));
+        return reservations.getLast();
     }
 
     private static boolean fetch(FeedLease lease, int bytes) {

@@ -9,6 +9,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Payer;
 import dev.hawser.client.feed.ReadAhead;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +94,12 @@ class StreamPagesTest implements Backend {
     }
 
     @Override
-    public Executor bulk() {
+    public Payer payer(String key, String tenant) {
+        return Payer.STRANGERS;
+    }
+
+    @Override
+    public Executor bulk(Payer payer) {
         return Runnable::run;
     }
 }

@@ -3,6 +3,9 @@ package dev.hawser.sim.world;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Topology;
 import dev.hawser.protocol.crypto.Hash;
@@ -94,7 +97,8 @@ public final class World {
         Call call = new Call(this, boot, request);
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
-        boot.later(delayNanos, () -> boot.engine().handle(request, reply -> {
+        Reservation reservation = Pools.forMemory(0).open(Payer.OPERATORS);
+        boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             call.answer(reply);
             tell(watcher -> watcher.answered(call, reply));

@@ -1,0 +1,77 @@
+package dev.hawser.api.pools;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** About how much memory a request or a reply takes, decoded or encoded, whichever is more. */
+public final class Footprint {
+    /** A request's own objects, the callbacks that wait with it, and a short reply. */
+    public static final int REQUEST_BYTES = 1024;
+    private static final int EVENT_BYTES = 256;
+    private static final int FLOOR_BYTES = 32;
+    public static final int ANCHOR_BYTES = 32;
+
+    private Footprint() {}
+
+    public static long of(Request request) {
+        long bytes = REQUEST_BYTES + of(request.key());
+        if (request instanceof Request.Append append) {
+            bytes += of(append.tenant()) + of(append.stream());
+            for (Event event : append.events()) {
+                bytes += of(event);
+            }
+        } else if (request instanceof Request.Read read) {
+            bytes += of(read.tenant()) + of(read.stream()) + of(read.token());
+        } else if (request instanceof Request.Feed feed) {
+            bytes += of(feed.tenant()) + of(feed.stream());
+        } else if (request instanceof Request.Locate locate) {
+            bytes += of(locate.tenant());
+        } else if (request instanceof Request.Call call) {
+            bytes += of(call.operation()) + call.body().length;
+        }
+        return bytes;
+    }
+
+    /** Whether the reply may be large, but is one object for all who ask, which costs nothing until it is encoded. */
+    public static boolean isShared(Reply reply) {
+        return reply instanceof Reply.Routes || reply instanceof Reply.RoutesProof;
+    }
+
+    /** Only what was made for this caller. */
+    public static long of(Reply reply) {
+        if (reply instanceof Reply.Page page) {
+            return of(page.events());
+        }
+        if (reply instanceof Reply.FeedPage page) {
+            return of(page.events()) + (long) ANCHOR_BYTES * page.anchors().size();
+        }
+        if (reply instanceof Reply.Confirmation confirmation) {
+            return (long) FLOOR_BYTES * (confirmation.keys().size() + confirmation.generations().size());
+        }
+        return reply instanceof Reply.Result result ? result.body().length : 0;
+    }
+
+    public static long of(List<StoredEvent> events) {
+        long bytes = 0;
+        for (StoredEvent stored : events) {
+            bytes += of(stored);
+        }
+        return bytes;
+    }
+
+    public static long of(StoredEvent stored) {
+        return of(stored.tenant()) + of(stored.stream()) + of(stored.event());
+    }
+
+    private static long of(Event event) {
+        return EVENT_BYTES + of(event.id()) + of(event.type()) + event.data().length;
+    }
+
+    private static long of(@Nullable String text) {
+        return text == null ? 0 : 2L * text.length();
+    }
+}

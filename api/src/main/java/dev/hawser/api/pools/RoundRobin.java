@@ -1,0 +1,37 @@
+package dev.hawser.api.pools;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A queue in which payers take turns, so that an item waits for one of each other payer's at most. Not thread-safe. */
+public final class RoundRobin<T> {
+    /** Only payers with items, next turn first. */
+    private final Map<Payer, Queue<T>> queues = new LinkedHashMap<>();
+
+    public void add(Payer payer, T item) {
+        queues.computeIfAbsent(payer, absent -> new ArrayDeque<>()).add(item);
+    }
+
+    /** The oldest item of the next payer that is {@code ready}, or null if there is none. */
+    public @Nullable T poll(Predicate<Payer> ready) {
+        for (Payer payer : queues.keySet()) {
+            if (ready.test(payer)) {
+                return takeTurn(payer);
+            }
+        }
+        return null;
+    }
+
+    private T takeTurn(Payer payer) {
+        Queue<T> queue = queues.remove(payer);
+        T item = queue.remove();
+        if (!queue.isEmpty()) {
+            queues.put(payer, queue);
+        }
+        return item;
+    }
+}

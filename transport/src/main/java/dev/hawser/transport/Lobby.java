@@ -1,0 +1,67 @@
+package dev.hawser.transport;
+
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Pools;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Where one port's connections stay until they show a valid key, and so have someone to pay for them. A newcomer always
+ * gets in, however many connections tenants hold: the one that has been quiet longest makes way. Thread-safe.
+ */
+public final class Lobby {
+    private static final int PART_OF_CONNECTIONS = 2;
+
+    private final Pools pools;
+    private final long capacity;
+    private final Consumer<Refusal> refused;
+    private final Set<Channel> waiting = new LinkedHashSet<>();
+
+    public Lobby(Pools pools, Consumer<Refusal> refused) {
+        this.pools = pools;
+        this.refused = refused;
+        capacity = pools.get(Resource.CONNECTIONS).capacity() / PART_OF_CONNECTIONS;
+    }
+
+    public void enter(Channel channel) {
+        Channel evicted = null;
+        synchronized (this) {
+            if (waiting.size() >= capacity) {
+                evicted = waiting.iterator().next();
+                waiting.remove(evicted);
+            }
+            waiting.add(channel);
+        }
+        channel.closeFuture().addListener(closed -> leave(channel));
+        if (evicted != null) {
+            refused.accept(Refusal.TOO_MANY_CONNECTIONS);
+            evicted.close();
+        }
+    }
+
+    /** The connection is in use, although it shows no key. */
+    synchronized void heard(Channel channel) {
+        if (waiting.remove(channel)) {
+            waiting.add(channel);
+        }
+    }
+
+    /** Charges a connection to a payer until it closes. Past the payer's share it stays here, and this is false. */
+    public boolean admit(Channel channel, Payer payer) {
+        Reservation slot = pools.open(payer);
+        if (!slot.add(Resource.CONNECTIONS, 1)) {
+            return false;
+        }
+        leave(channel);
+        channel.closeFuture().addListener(closed -> slot.close());
+        return true;
+    }
+
+    private synchronized void leave(Channel channel) {
+        waiting.remove(channel);
+    }
+}
