@@ -1,0 +1,32 @@
+import dev.hawser.cli.proofs.Exporter;
+import dev.hawser.client.HawserClient;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import java.util.List;
+
+/** Exports of one tenant, side by side and over and over. Each has 32 checkpoints or 16 pages under way. */
+final class Exports {
+    static void press(Site site, int exporters, Crowd counts) {
+        for (int i = 0; i < exporters; i++) {
+            Thread.ofPlatform().daemon().start(() -> {
+                HawserClient client = HawserClient.connect(site.profile("hog"));
+                while (true) {
+                    try {
+                        export(new Exporter(client, "hog"), counts);
+                    } catch (InterruptedException | RuntimeException e) {
+                        counts.otherwiseRefused.increment();
+                    }
+                }
+            });
+        }
+    }
+
+    private static void export(Exporter exporter, Crowd counts) throws InterruptedException {
+        List<Claim> claims = exporter.head().checkpoints().stream().map(Checkpoint::claim).toList();
+        for (int i = 0; i < claims.size(); i++) {
+            for (long next = 1; next <= claims.get(i).position().index(); counts.served.increment()) {
+                next += exporter.page(claims.subList(i, claims.size()), next).count();
+            }
+        }
+    }
+}
