@@ -18,5 +18,5 @@ another thread may have mended the row that misled it.
 
 ## What it does not cover
 
-Two faults in one column of a stripe, a lost file, and a sector that the disk refuses to read. Those still stop the node.
+Two faults in one column of a stripe, a lost file, and a sector that the disk refuses to read. After those the node [restarts itself](giving-way.md) and rebuilds the index.
 Mending raises no alarm, and the scrub does not read index files.
