@@ -7,6 +7,7 @@ import dev.hawser.cli.admin.CredentialRevoke;
 import dev.hawser.cli.admin.KeysEnrol;
 import dev.hawser.cli.admin.KeysRevoke;
 import dev.hawser.cli.admin.KeysRotate;
+import dev.hawser.cli.admin.KeysSplit;
 import dev.hawser.cli.admin.NodeAdd;
 import dev.hawser.cli.admin.NodeDrain;
 import dev.hawser.cli.admin.NodeRemove;
@@ -93,6 +94,7 @@ final class Commands {
         routes.add(new Route("keys rotate", KeysRotate.class));
         routes.add(new Route("keys revoke", KeysRevoke.class));
         routes.add(new Route("keys enrol", KeysEnrol.class));
+        routes.add(new Route("keys split", KeysSplit.class));
         routes.add(new Route("shards move", ShardsMove.class));
         routes.add(new Route("shards rebalance", ShardsRebalance.class));
         routes.add(new Route("audit", Audit.class));

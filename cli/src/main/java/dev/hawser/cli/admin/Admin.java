@@ -57,23 +57,26 @@ public final class Admin implements AutoCloseable {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Profile profile;
+    private final AuthoritySecrets secrets;
     private final HawserClient client;
     private final AdminClient calls;
     private final Evidence evidence;
 
-    private Admin(Profile profile) {
+    private Admin(Profile profile, Path file) {
         this.profile = profile;
+        secrets = new AuthoritySecrets(file);
         client = HawserClient.connect(profile);
         calls = new AdminClient(client);
         evidence = new Evidence(profile, calls);
     }
 
     public static Admin connect(Path profile) throws IOException {
-        return connect(Profile.load(profile));
+        return new Admin(Profile.load(profile), profile);
     }
 
+    /** For a profile that holds the authority's secret itself. */
     public static Admin connect(Profile profile) {
-        return new Admin(profile);
+        return new Admin(profile, Path.of("admin.profile"));
     }
 
     /** Asks every node of the {@linkplain #directory() directory} for its report. */
@@ -210,26 +213,24 @@ public final class Admin implements AutoCloseable {
         return behind;
     }
 
-    /** The newest authority of the cluster whose secrets the profile holds. */
+    /** The newest authority of the cluster whose secrets are at hand. */
     Authority authority() {
-        if (profile.authorities().isEmpty()) {
-            throw CliException.failed("this profile holds no authority key; use the cluster's admin.profile");
-        }
+        List<Authority> held = profile.authorities().isEmpty() ? secrets.read() : profile.authorities().stream().map(Authority::of).toList();
         Topology topology = evidence.lastSeen();
-        return profile.authorities().reversed().stream().map(Authority::of)
-                .filter(held -> held.epoch() >= topology.authorityFloor() && isPublished(held, topology)).findFirst()
-                .orElseThrow(() -> CliException.failed("this profile's authority has been retired; use the admin"
-                        + " profile that `hawser keys rotate --authority` rewrote"));
+        return held.reversed().stream()
+                .filter(each -> each.epoch() >= topology.authorityFloor() && isPublished(each, topology)).findFirst()
+                .orElseThrow(() -> CliException.failed("the authority in " + secrets.location()
+                        + " has been retired; use the file that `hawser keys rotate --authority` rewrote"));
     }
 
-    /** That epoch's authority if the profile holds its secrets, or else the newest. */
+    /** That epoch's authority if its secrets are at hand, or else the newest. */
     Authority authority(int epoch) {
-        return profile.authorities().stream().map(Authority::of)
+        return secrets.read().stream()
                 .filter(held -> held.epoch() == epoch && isPublished(held, evidence.lastSeen())).findFirst()
                 .orElseGet(this::authority);
     }
 
-    /** Returns the genesis, having traced a node's word for the authorities from it to the profile's own. */
+    /** Returns the genesis, having traced a node's word for the authorities from it to the one at hand. */
     Genesis requireGenuine(Topology topology) {
         Genesis genesis = calls.genesis();
         if (!genesis.cluster().equals(cluster()) || !Lineage.holds(genesis, topology.authorities(), authority())) {
@@ -239,13 +240,17 @@ public final class Admin implements AutoCloseable {
         return genesis;
     }
 
-    private static boolean isPublished(Authority authority, Topology topology) {
+    static boolean isPublished(Authority authority, Topology topology) {
         return authority.epoch() < topology.authorities().size()
                 && topology.authorities().get(authority.epoch()).key().equals(authority.signingKey().publicKey());
     }
 
     Hash cluster() {
         return Hash.parse(profile.cluster());
+    }
+
+    AuthoritySecrets secrets() {
+        return secrets;
     }
 
     Profile profile() {

@@ -6,6 +6,7 @@ import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.Topology;
 import dev.hawser.node.pki.Authority;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,8 +15,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Replaces the authority in the admin profile and in the directory. The new secret is on disk before any node hears of
- * it, and an old one leaves the profile only once the directory has retired it, so no interruption loses the cluster.
+ * Replaces the authority in its file and in the directory. The new secret is on disk before any node hears of it, and an
+ * old one is dropped only once the directory has retired it, so no interruption loses the cluster.
  */
 final class AuthorityChange {
     private AuthorityChange() {}
@@ -27,45 +28,42 @@ final class AuthorityChange {
             Authority current = admin.authority();
             int newest = topology.authorities().size() - 1;
             if (current.epoch() < newest) {
-                throw CliException.failed("authority " + newest + " was published from another copy of the admin"
-                        + " profile; finish the rotation with that copy");
+                throw CliException.failed("authority " + newest + " was published from another copy of "
+                        + admin.secrets().location() + "; finish the rotation with that copy");
             }
-            // A profile that still holds an older secret belongs to a rotation that was interrupted near its end.
-            if (topology.authorityFloor() < newest || held(admin.profile()).anyMatch(old -> old.epoch() < newest)) {
+            // A file that still holds an older secret belongs to a rotation that was interrupted near its end.
+            if (topology.authorityFloor() < newest
+                    || admin.secrets().read().stream().anyMatch(old -> old.epoch() < newest)) {
                 return;
             }
-            Authority next = unpublished(current, file);
-            admin.awaitSpread(admin.order(List.of(new Change.PublishAuthority(
-                    AuthorityKey.next(admin.cluster(), current.signingKey(), next.epoch(),
-                            next.signingKey().publicKey(),
-                            Der.bytes(next.ca()), Der.bytes(next.crossChain().getFirst()))))));
+            admin.awaitSpread(admin.order(List.of(publication(admin.cluster(), current, unpublished(admin, current)))));
         }
     }
 
-    /** The successor that an interrupted run saved, or else a new one, which is saved now. */
-    private static Authority unpublished(Authority current, Path file) throws IOException {
-        Predicate<Authority> follows = each -> each.epoch() == current.epoch() + 1;
-        return held(ProfileFile.update(file, profile -> held(profile).anyMatch(follows)
-                ? profile
-                : new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
-                        Stream.concat(profile.authorities().stream(), Stream.of(current.next().secret())).toList(),
-                        profile.retirements())))
-                .filter(follows).findFirst().orElseThrow();
+    static Change publication(Hash cluster, Authority current, Authority next) {
+        return new Change.PublishAuthority(AuthorityKey.next(cluster, current.signingKey(), next.epoch(),
+                next.signingKey().publicKey(), Der.bytes(next.ca()), Der.bytes(next.crossChain().getFirst())));
     }
 
-    /** Once the old authority has retired, leaves only the new one's secret and root in the profile. */
+    /** The successor that an interrupted run saved, or else a new one, which is saved now. */
+    private static Authority unpublished(Admin admin, Authority current) throws IOException {
+        Predicate<Authority> follows = each -> each.epoch() == current.epoch() + 1;
+        admin.secrets().update(held -> held.stream().anyMatch(follows)
+                ? held
+                : Stream.concat(held.stream(), Stream.of(current.next())).toList());
+        return admin.secrets().read().stream().filter(follows).findFirst().orElseThrow();
+    }
+
+    /** Once the old authority has retired, leaves only the new one's root in the profile, and only its secret. */
     static void finish(Admin admin, Path file) throws IOException {
         Topology topology = admin.directory().topology();
         Authority authority = admin.authority();
         if (topology.authorityFloor() == authority.epoch()) {
             ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
-                    authority.issueClient(admin.cluster()), profile.key(),
-                    held(profile).filter(each -> each.epoch() >= authority.epoch()).map(Authority::secret).toList(),
+                    authority.issueClient(admin.cluster()), profile.key(), profile.authorities(),
                     profile.retirements()));
+            admin.secrets().update(held -> held.stream()
+                    .filter(each -> each.epoch() > authority.epoch() || each.ca().equals(authority.ca())).toList());
         }
-    }
-
-    private static Stream<Authority> held(Profile profile) {
-        return profile.authorities().stream().map(Authority::of);
     }
 }

@@ -34,7 +34,7 @@ public final class CredentialCreate extends AdminCommand {
     @Option(names = "--write", description = "Allow appending.")
     private boolean write;
 
-    @Option(names = "--admin", description = "Reach every tenant and the cluster's status. Orders also take the admin profile's authority key.")
+    @Option(names = "--admin", description = "Reach every tenant and the cluster's status. Orders also take the authority file.")
     private boolean operator;
 
     @Option(names = "--label", paramLabel = "TEXT", description = "A note for `credential list`.")

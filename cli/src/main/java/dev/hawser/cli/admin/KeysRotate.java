@@ -28,7 +28,7 @@ public final class KeysRotate extends HawserCommand {
     @Option(names = "--node", paramLabel = "N", description = "This node's keys. May be repeated.")
     private List<Integer> named = new ArrayList<>();
 
-    @Option(names = "--authority", description = "The cluster's authority, and with it every node's keys. It rewrites the admin profile.")
+    @Option(names = "--authority", description = "The cluster's authority, and with it every node's keys. It rewrites the authority file and the admin profile.")
     private boolean newAuthority;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "60", description = "Stop waiting after this long (default: ${DEFAULT-VALUE}). The rotation goes on.")
@@ -94,7 +94,7 @@ public final class KeysRotate extends HawserCommand {
                     + "; `hawser status` says why.");
         }
         if (newAuthority) {
-            lines.add(profilePath() + " now holds the only copy of authority " + authority.epoch()
+            lines.add(new AuthoritySecrets(profilePath()).location() + " now holds the only copy of authority " + authority.epoch()
                     + "'s secret. Back it up.");
         }
         return String.join("\n", lines);

@@ -5,6 +5,7 @@ import dev.hawser.cli.Terminal;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.node.admin.DirectoryView;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,14 +22,29 @@ final class ProfileFile {
 
     private ProfileFile() {}
 
+    interface Edit {
+        Profile apply(Profile profile) throws IOException;
+    }
+
+    interface Work<T> {
+        T run() throws IOException;
+    }
+
     /** Applies the edit to the file as it is now, and returns the result. */
-    static synchronized Profile update(Path profile, UnaryOperator<Profile> edit) throws IOException {
+    static Profile update(Path profile, Edit edit) throws IOException {
         Path file = profile.toRealPath();
-        try (FileChannel turn = FileChannel.open(file.resolveSibling("." + file.getFileName() + ".lock"),
-                StandardOpenOption.CREATE, StandardOpenOption.WRITE); var _ = turn.lock()) {
+        return inTurn(file, () -> {
             Profile edited = edit.apply(Profile.load(file));
             edited.save(file);
             return edited;
+        });
+    }
+
+    /** Runs the work while no other command edits the file. */
+    static synchronized <T> T inTurn(Path file, Work<T> work) throws IOException {
+        try (FileChannel turn = OwnerOnly.open(file.resolveSibling("." + file.getFileName() + ".lock"),
+                StandardOpenOption.CREATE, StandardOpenOption.WRITE); var _ = turn.lock()) {
+            return work.run();
         }
     }
 

@@ -128,13 +128,13 @@ public final class BenchCommand extends HawserCommand {
     }
 
     private Measurement measure(Profile profile, Measurement.Run run, Workload workload, Part mine)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         double requests = workload.requestsPerSecond() / mine.count();
         ClientOptions options = ClientOptions.defaults().withTimeout(Duration.ofSeconds(timeout))
                 .withThreads(threads(requests / CLIENT_REQUESTS_A_THREAD))
                 .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 512L << 20));
         // Reports are large, so they keep off the connections that are being timed.
-        try (HawserClient client = HawserClient.connect(profile, options); Admin admin = Admin.connect(profile)) {
+        try (HawserClient client = HawserClient.connect(profile, options); Admin admin = Admin.connect(profilePath())) {
             Reply.Routes routes = admin.client().routes();
             Streams streams = streams(admin, client, workload, routes.shards().size(), run.seed());
             Runner runner = new Runner(run, mine, streams, terminal()::progress);

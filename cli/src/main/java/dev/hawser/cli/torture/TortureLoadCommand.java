@@ -49,7 +49,7 @@ public final class TortureLoadCommand extends VerdictCommand {
         require(!Files.exists(out), out + " exists; name a new file");
         Profile profile = Profile.load(profilePath());
         Duration patience = Duration.ofSeconds(recoverySeconds);
-        try (Admin admin = Admin.connect(profile);
+        try (Admin admin = Admin.connect(profilePath());
                 Recorder recorder = new Recorder(out);
                 Caller caller = new Caller(profile, recorder)) {
             recorder.add(new Line.Start(recorder.source(), recorder.now(), profile.cluster(), seed));

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.client.Profile;
 import dev.hawser.storage.disk.Checksums;
 import java.io.IOException;
 import java.net.BindException;
@@ -111,6 +112,12 @@ class StoredClusterTest {
         cluster.ok("keys rotate --all");
         cluster.ok("receipt acme account-7 5 --out " + dir.resolve("new.receipt"));
         verify(dir.resolve("new.receipt").toString());
+
+        for (int twice = 0; twice < 2; twice++) {
+            cluster.ok("keys split");
+            assertEquals(List.of(), Profile.load(cluster.profile).authorities());
+        }
+        cluster.ok("tenant create initech");
     }
 
     @Test

@@ -38,7 +38,7 @@ public final class FeaturesCommand extends HawserCommand {
                 only, terminal()::progress);
         Profile profile = Profile.load(profilePath());
         Path scratch = Files.createTempDirectory("hawser-features-");
-        try (Admin admin = Admin.connect(profile)) {
+        try (Admin admin = Admin.connect(profilePath())) {
             String address = admin.directory().topology().members().getFirst().spec().http();
             new Features(admin, new HttpUser(JdkHttps.tls(profile).getSocketFactory(), address, profile.key()),
                     new CommandUser(launcher(), profilePath(), scratch.resolve("output")), timings)

@@ -1,0 +1,93 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.cli.CliException;
+import dev.hawser.client.Profile;
+import dev.hawser.node.pki.Authority;
+import dev.hawser.node.pki.AuthorityFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The authority's secrets that go with an admin profile. They are in an {@link AuthorityFile}, which is opened only to
+ * sign something, or else in a profile of release 0.1.0 itself.
+ */
+record AuthoritySecrets(Path profile) {
+    private static final String VARIABLE = "HAWSER_AUTHORITY";
+
+    /** Oldest first, and never empty. */
+    List<Authority> read() {
+        try {
+            return read(Profile.load(profile));
+        } catch (IOException e) {
+            throw CliException.failed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private List<Authority> read(Profile loaded) throws IOException {
+        if (!loaded.authorities().isEmpty()) {
+            return loaded.authorities().stream().map(Authority::of).toList();
+        }
+        Path file = file();
+        if (Files.notExists(file)) {
+            throw CliException.failed("this needs the cluster's authority, and there is no " + file
+                    + "; use the admin profile, with its authority file beside it or named by " + VARIABLE);
+        }
+        return AuthorityFile.load(file, loaded.cluster());
+    }
+
+    /** Edits the secrets where they are, since that is the file that gets backed up. */
+    void update(UnaryOperator<List<Authority>> edit) throws IOException {
+        ProfileFile.update(profile, loaded -> {
+            if (!loaded.authorities().isEmpty()) {
+                return withSecrets(loaded, edit.apply(read(loaded)));
+            }
+            read(loaded);
+            Path file = file().toRealPath();
+            // Several profiles may name one file.
+            return ProfileFile.inTurn(file, () -> {
+                AuthorityFile.save(file, loaded.cluster(), edit.apply(read(loaded)));
+                return loaded;
+            });
+        });
+    }
+
+    /** Moves the secrets out of the profile, if it has any. It overwrites no other secret. */
+    void split() throws IOException {
+        ProfileFile.update(profile, loaded -> {
+            List<Authority> held = read(loaded);
+            Path file = file();
+            if (Files.notExists(file)) {
+                AuthorityFile.save(file, loaded.cluster(), held);
+            } else if (!AuthorityFile.load(file, loaded.cluster()).stream().map(Authority::ca).toList()
+                    .containsAll(held.stream().map(Authority::ca).toList())) {
+                throw CliException.failed(file + " exists, and holds another secret than the profile; move it away");
+            }
+            return withSecrets(loaded, List.of());
+        });
+    }
+
+    /** The file that holds the secrets now. */
+    Path location() {
+        try {
+            return Profile.load(profile).authorities().isEmpty() ? file() : profile;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One beside the profile comes first, so that the variable does not get in the way of a local cluster. */
+    private Path file() throws IOException {
+        Path beside = AuthorityFile.beside(Files.isSymbolicLink(profile) ? profile.toRealPath() : profile);
+        String named = System.getenv(VARIABLE);
+        return named == null || named.isEmpty() || Files.exists(beside) ? beside : Path.of(named);
+    }
+
+    private static Profile withSecrets(Profile profile, List<Authority> held) {
+        return new Profile(profile.cluster(), profile.seeds(), profile.roots(), profile.certificate(), profile.key(),
+                held.stream().map(Authority::secret).toList(), profile.retirements());
+    }
+}
