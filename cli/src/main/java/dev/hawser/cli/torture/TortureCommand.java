@@ -99,7 +99,7 @@ public final class TortureCommand extends VerdictCommand {
         SplittableRandom random = new SplittableRandom(seed);
         Profile profile = Profile.load(rig.cluster.adminProfile());
         recorder.add(new Line.Start(recorder.source(), recorder.now(), profile.cluster(), seed));
-        try (Admin admin = Admin.connect(profile); Caller caller = new Caller(profile, recorder)) {
+        try (Admin admin = Admin.connect(rig.cluster.adminProfile()); Caller caller = new Caller(profile, recorder)) {
             caller.aimAt(rig.members().stream().map(rig::advertised).toList());
             try (Workload workload = new Workload(caller, admin, null)) {
                 workload.start(appendRate, random.split());

@@ -41,6 +41,15 @@ public final class Checker {
 
     private void gather(Line line) {
         switch (line) {
+            case Line.Append append when Line.FORGED_TOKEN.equals(append.token()) -> {
+                violations.add(Rule.LIE_BELIEVED, append);
+                // An earlier attempt of the same call may have reached a member.
+                log(append.stream()).add(append.withUnknownOutcome());
+            }
+            case Line.Read read when read.page() != null && read.page().token().equals(Line.FORGED_TOKEN) ->
+                violations.add(Rule.LIE_BELIEVED, read);
+            case Line.Rewind rewind when rewind.call().ok() -> violations.add(Rule.REWOUND, rewind);
+            case Line.Overheard request -> violations.add(Rule.OVERHEARD, request);
             case Line.Append append -> log(append.stream()).add(append);
             case Line.Read read -> {
                 log(read.stream()).reads.add(read);

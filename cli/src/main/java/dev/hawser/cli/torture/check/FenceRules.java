@@ -23,12 +23,13 @@ final class FenceRules {
                 needsMajority(call, call.start(), append);
             } else if (call.ok()) {
                 // An earlier attempt may have reached a majority before the fence, and what it won stays true.
-                needsMajority(call, firstSent(log, append.items().getFirst()), append);
+                needsMajority(call, firstSent(log, append.items().getLast()), append);
             }
         }
         for (Line.Read read : log.reads) {
-            if (read.call().ok() && read.query().token() == null) {
-                needsMajority(read.call(), read.call().start(), read);
+            if (read.call().ok()) {
+                // Any member may answer a token read from its own log.
+                needsMajority(read.call(), read.query().token() == null ? read.call().start() : 0, read);
             }
         }
         for (Line.Fence fence : fences) {
@@ -38,24 +39,23 @@ final class FenceRules {
         }
     }
 
+    /** A minority may repeat what it learned before {@code firstSent}. A removed node may say nothing. */
     private void needsMajority(Call call, long firstSent, Line line) {
         for (Line.Fence fence : fences) {
-            if (firstSent > fence.start() && behind(fence, call)) {
-                violations.add(
-                        fence.kind() == Line.Fence.Kind.MINORITY ? Rule.MINORITY_ANSWERED : Rule.REMOVED_ANSWERED,
-                        fence, line);
+            if (behind(fence, call)) {
+                if (fence.kind() == Line.Fence.Kind.REMOVED) {
+                    violations.add(Rule.REMOVED_ANSWERED, fence, line);
+                } else if (firstSent > fence.start()) {
+                    violations.add(Rule.MINORITY_ANSWERED, fence, line);
+                }
             }
         }
     }
 
-    /** Whether the call was wholly to a fenced node. A removed one is not cut off, so it may pass HTTP requests on. */
+    /** Whether the call was wholly to a node that was cut off or removed. */
     static boolean behind(Line.Fence fence, Call call) {
-        return call.start() > fence.start() && call.end() < fence.end() && fence.nodes().contains(call.node())
-                && switch (fence.kind()) {
-                    case MINORITY -> true;
-                    case REMOVED -> call.via() == Call.Via.DIRECT;
-                    case NO_SYNC -> false;
-                };
+        return fence.kind() != Line.Fence.Kind.NO_SYNC && call.start() > fence.start() && call.end() < fence.end()
+                && fence.nodes().contains(call.node());
     }
 
     private void needsSync(Line.Fence fence, StreamLog.Slot slot, StreamLog log) {

@@ -49,8 +49,13 @@ final class IsolationRules {
         });
     }
 
+    /** Over HTTP a request may be passed on to a node that has not heard. */
     private static boolean binds(Line.@Nullable Revoked revocation, Call call) {
-        return revocation != null && call.start() > revocation.at() && !revocation.unconfirmed().contains(call.node());
+        if (revocation == null) {
+            return false;
+        }
+        boolean confirmed = call.via() == Call.Via.DIRECT && !revocation.unconfirmed().contains(call.node());
+        return call.start() > (confirmed ? revocation.at() : revocation.bindsEveryNodeAt());
     }
 
     private static boolean isProperRefusal(Line.Probe probe) {

@@ -5,6 +5,7 @@ import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.history.Seen;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Checks the pages of one stream: their shape, and that each is as recent as was promised. */
@@ -62,8 +63,11 @@ final class ReadRules {
 
     private boolean endsInsideAnAppend(long head) {
         StreamLog.Slot last = log.slots.get(head);
-        return last != null
-                && log.writersOf(last.item).stream().anyMatch(append -> !append.items().getLast().equals(last.item));
+        if (last == null) {
+            return false;
+        }
+        List<Line.Append> writers = log.timelyWritersOf(head, last.item);
+        return !writers.isEmpty() && writers.stream().noneMatch(append -> append.items().getLast().equals(last.item));
     }
 
     /** A page may be cut short by its size, but holds at least one event if there is any in its range. */

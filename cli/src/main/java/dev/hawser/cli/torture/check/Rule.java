@@ -12,6 +12,7 @@ public enum Rule {
     REORDERED("P2", "an append went before one that had already finished"),
     BAD_PAGE("P2", "a page has a gap, a repeat or the wrong range"),
     BAD_FEED("P2", "a feed has a gap, a repeat or the wrong order"),
+    REWOUND("P2", "a stale reader moved a named position back"),
     BAD_RECEIPT("P2", "a receipt does not verify"),
     BAD_EXPORT("P2", "an export does not verify, or differs from the log"),
     INVENTED("P3", "an event that nobody sent is in a stream"),
@@ -27,7 +28,9 @@ public enum Rule {
     TRESPASS("P7", "a request was served that its credential or token does not allow"),
     LEAK("P7", "a reply reveals another tenant's data, name or existence"),
     REPLICA_DIFFERS("P8", "a replica's own copy differs from the log"),
-    REMOVED_ANSWERED("P9", "a removed node answered for the log"),
+    REMOVED_ANSWERED("P9", "a removed node served a request"),
+    LIE_BELIEVED("P9", "a client believed an answer from a retired key"),
+    OVERHEARD("P9", "a tenant's request was sent to a retired key"),
     RETIRED_KEY("P9", "an entry committed under a key after its retirement"),
     STUCK("progress", "the cluster did not recover");
     // @formatter:on

@@ -49,8 +49,10 @@ final class StreamLog {
         appends.add(append);
         append.items().forEach(item -> byId.computeIfAbsent(item.id(), _ -> new ArrayList<>(1)).add(append));
         if (append.call().ok()) {
-            for (int i = 0; i < append.items().size(); i++) {
-                place(append.firstVersion() + i, append.items().get(i), append.call(), true);
+            // Events that were already there may lie anywhere, so a duplicate gives the place of its last one only.
+            List<Item> placed = append.duplicate() ? List.of(append.items().getLast()) : append.written();
+            for (int i = 0; i < placed.size(); i++) {
+                place(append.version() - placed.size() + 1 + i, placed.get(i), append.call(), true);
             }
         } else if (append.call().failedWith(ErrorCode.VERSION_CONFLICT)) {
             timeline.add(append.version(), append.call());
@@ -104,6 +106,11 @@ final class StreamLog {
     List<Line.Append> writersOf(Item item) {
         return attemptsWith(item.id()).stream()
                 .filter(append -> append.mayHaveWritten() && append.items().contains(item)).toList();
+    }
+
+    /** The writers of a slot's event that did not begin after the slot had been seen. */
+    List<Line.Append> timelyWritersOf(long version, Item item) {
+        return writersOf(item).stream().filter(append -> timeline.beyond(version - 1, append.call()) == null).toList();
     }
 
     /** Where an id was seen, or 0. */

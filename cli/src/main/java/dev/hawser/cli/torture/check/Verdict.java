@@ -67,6 +67,8 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
                 case Line.Position position -> count.accept(!position.call().ok()
                         ? "positions_refused"
                         : position.saves() ? "positions_saved" : "positions_loaded");
+                case Line.Liar liar -> counts.merge("lies_told", liar.lies(), Long::sum);
+                case Line.Rewind _ -> count.accept("stale_position_saves");
                 case Line.Export _ -> count.accept("exports");
                 case Line.Probe _ -> count.accept("trespasses");
                 case Line.Receipt _ -> count.accept("receipts");
@@ -82,7 +84,7 @@ public record Verdict(boolean passed, boolean finished, long seconds, Map<String
     private static String outcome(Line.Append append) {
         Call call = append.call();
         if (call.ok()) {
-            return append.duplicate() ? "duplicate" : "acknowledged";
+            return append.duplicate() ? "duplicate" : append.skipped() > 0 ? "partly_written" : "acknowledged";
         }
         if (call.failedWith(ErrorCode.VERSION_CONFLICT) || call.failedWith(ErrorCode.ID_CONFLICT)) {
             return "in_conflict";

@@ -2,14 +2,14 @@ package dev.hawser.cli.torture.faults;
 
 import dev.hawser.cli.CliException;
 import dev.hawser.cli.admin.Admin;
-import dev.hawser.cli.torture.history.Line;
+import dev.hawser.cli.torture.rig.Health;
+import dev.hawser.cli.torture.rig.Network;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 
 /** Planned changes, made with the operator's own commands. */
 final class Changes {
@@ -32,6 +32,19 @@ final class Changes {
         }
     }
 
+    /** Revokes a key while one replica of its tenant is cut off, and tries the key there until well past the limit. */
+    static void revokeWhileCutOff(Step step) throws IOException, InterruptedException {
+        int node = step.replicaOf(step.workload.shardOfRevokedKeys());
+        step.note(List.of(node));
+        try (Admin admin = Admin.connect(step.rig.cluster.adminProfile())) {
+            step.workload.revokeWhileCutOff(admin, node,
+                    () -> step.rig.network.set((from, to) -> from == node || to == node ? Network.CUT : 0));
+            step.rig.network.heal();
+            Health.await(admin, Nemesis.RECOVERY_LIMIT);
+        }
+        restore(step, node);
+    }
+
     static void move(Step step) throws InterruptedException {
         int shards = step.rig.shards();
         step.operate("shards", "move", "--count", String.valueOf(1 + step.random.nextInt(Math.min(shards, 300))),
@@ -39,10 +52,9 @@ final class Changes {
     }
 
     static void drain(Step step) throws InterruptedException {
-        String node = step.victims(1).getFirst().toString();
-        step.operate("node", "drain", node);
-        step.operate("node", "restore", node);
-        rebalance(step);
+        int node = step.victims(1).getFirst();
+        step.operate("node", "drain", String.valueOf(node));
+        restore(step, node);
     }
 
     static void add(Step step) throws IOException, InterruptedException {
@@ -54,14 +66,6 @@ final class Changes {
         step.rig.startAdded(node.id());
         step.aimAtEveryone();
         rebalance(step);
-    }
-
-    /** The node is left running, and clients go on asking it. */
-    static void remove(Step step) throws InterruptedException {
-        int node = step.busiestLeader();
-        step.operate("node", "remove", String.valueOf(node));
-        step.recorder.add(new Line.Fence(Line.Fence.Kind.REMOVED, step.recorder.now(), Long.MAX_VALUE, Set.of(node)));
-        step.rig.removed(node);
     }
 
     /** Keeps a node away until its replicas have been rebuilt elsewhere, and then brings it back. */
@@ -78,6 +82,11 @@ final class Changes {
         }
         step.note("rebuilt after " + (System.nanoTime() - start) / 1_000_000 + " ms");
         ProcessFaults.restart(step, nodes);
+        restore(step, node);
+    }
+
+    /** Gives a node back the replicas that were rebuilt elsewhere while it was away. */
+    static void restore(Step step, int node) throws InterruptedException {
         step.operate("node", "restore", String.valueOf(node));
         rebalance(step);
     }

@@ -29,8 +29,11 @@ public enum FaultKind {
     ROTATE_AUTHORITY(Group.CHANGE, step -> step.operate("keys", "rotate", "--authority")),
     MOVE(Group.CHANGE, Changes::move),
     DRAIN(Group.CHANGE, Changes::drain),
-    REMOVE(Group.CHANGE, Changes::remove),
+    REMOVE(Group.CHANGE, Retirements::remove),
     REVOKE(Group.ALONE, Changes::revoke),
+    REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
+    REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
+    BLOCKED_CLIENT_PORT(Group.ALONE, NetworkFaults::blockClientPort),
     ADD(Group.ALONE, Changes::add),
     REPAIR(Group.ALONE, Changes::repair);
     // @formatter:on

@@ -3,6 +3,8 @@ package dev.hawser.cli.torture.faults;
 import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.rig.Network;
 import dev.hawser.directory.Genesis;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +12,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 final class NetworkFaults {
+    /** How long a leader that clients cannot reach may keep its shards from taking writes. */
+    private static final Duration GIVE_WAY_LIMIT = Duration.ofSeconds(60);
+
     private NetworkFaults() {}
 
     static void partition(Step step) throws InterruptedException {
@@ -68,6 +73,17 @@ final class NetworkFaults {
             step.rig.network.reset(nodes);
             Thread.sleep(step.random.nextInt(500));
         }
+    }
+
+    /** Its peers still hear the leader, so no election is forced. Every shard must take writes, and do so again later. */
+    static void blockClientPort(Step step) throws IOException, InterruptedException {
+        int node = step.busiestLeader();
+        step.note(List.of(node));
+        step.rig.network.blockClientPort(node);
+        step.workload.requireWrites(GIVE_WAY_LIMIT);
+        step.linger();
+        step.workload.requireWrites(GIVE_WAY_LIMIT);
+        heal(step, Set.of(node));
     }
 
     /** What was held arrives late, or is lost with its connection. */

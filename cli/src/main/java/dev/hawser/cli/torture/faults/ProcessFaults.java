@@ -1,5 +1,7 @@
 package dev.hawser.cli.torture.faults;
 
+import dev.hawser.cli.CliException;
+import dev.hawser.cli.Parallel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,18 +30,29 @@ final class ProcessFaults {
     }
 
     static void restart(Step step, Collection<Integer> nodes) throws IOException, InterruptedException {
-        step.rig.cluster.start(nodes, _ -> {});
+        step.rig.cluster.start(nodes.stream().filter(node -> !step.rig.isLeaving(node)).toList(), _ -> {});
+        each(step, nodes.stream().filter(step.rig::isLeaving).toList(), step.rig.cluster::start);
     }
 
     static void pause(Step step) throws IOException, InterruptedException {
         List<Integer> nodes = step.minority();
         step.note(nodes);
-        for (int node : nodes) {
-            step.rig.cluster.pause(node);
-        }
+        each(step, nodes, step.rig.cluster::pause);
         step.linger();
+        each(step, nodes, step.rig.cluster::resume);
+    }
+
+    /** A node that is being removed may have stopped for good. */
+    private static void each(Step step, Collection<Integer> nodes, Parallel.Action<Integer> action)
+            throws IOException, InterruptedException {
         for (int node : nodes) {
-            step.rig.cluster.resume(node);
+            try {
+                action.apply(node);
+            } catch (IOException | CliException e) {
+                if (!step.rig.isLeaving(node)) {
+                    throw e;
+                }
+            }
         }
     }
 }

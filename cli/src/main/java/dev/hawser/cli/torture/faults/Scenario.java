@@ -91,8 +91,10 @@ public enum Scenario {
 
     /** The held frames are let go once every node knows of the removal, and before the replicas are rebuilt. */
     private static void removeWithFramesHeld(Step step) throws IOException, InterruptedException {
-        withFramesHeld(step, held -> held.operate("node", "remove", String.valueOf(held.busiestLeader()), "--no-wait"));
-        Changes.remove(step);
+        int node = step.busiestLeader();
+        step.rig.leaving(node);
+        withFramesHeld(step, held -> held.operate("node", "remove", String.valueOf(node), "--no-wait"));
+        Retirements.finishRemoval(step, node);
     }
 
     private static void moveWhileLate(Step step) throws IOException, InterruptedException {

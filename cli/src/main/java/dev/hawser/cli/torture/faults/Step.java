@@ -7,8 +7,11 @@ import dev.hawser.cli.torture.history.Recorder;
 import dev.hawser.cli.torture.load.Caller;
 import dev.hawser.cli.torture.load.Workload;
 import dev.hawser.cli.torture.rig.Rig;
+import dev.hawser.client.Profile;
 import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.node.admin.ShardStatus;
 import dev.hawser.protocol.Shards;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +69,17 @@ final class Step {
                 .comparingLong(node -> before.shards().stream().filter(shard -> shard.leader() == node).count()));
     }
 
+    /** A shard that the node led as the step began, or the first. */
+    int shardLedBy(int node) {
+        return before.shards().stream().filter(shard -> shard.leader() == node).map(ShardStatus::id).findFirst()
+                .orElse(0);
+    }
+
+    int replicaOf(int shard) {
+        List<Integer> replicas = before.shard(shard).placement().current();
+        return replicas.get(random.nextInt(replicas.size()));
+    }
+
     /** Lets a fault last: from less than the failure timeout, to long enough for everything to settle around it. */
     void linger() throws InterruptedException {
         int millis = random.nextInt(4) == 0 ? random.nextInt(50, 900) : random.nextInt(1500, 4000);
@@ -91,7 +105,12 @@ final class Step {
     }
 
     void aimAtEveryone() {
-        caller.aimAt(rig.everyone().stream().map(rig::advertised).toList());
+        caller.aimAt(rig.everyone().stream().map(rig::target).toList());
+    }
+
+    /** Does what the manual asks of HTTPS callers once a key is retired. */
+    void renewHttpsTrust() throws IOException {
+        caller.renewHttpsTrust(Profile.load(rig.cluster.adminProfile()));
     }
 
     void note(Object what) {

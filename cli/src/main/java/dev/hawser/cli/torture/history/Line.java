@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** One line of a history: something that a client or an operator did, and what it saw. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "line")
 public sealed interface Line {
+    /** The token in every acknowledgement and page that a retired key invents. */
+    String FORGED_TOKEN = "forged";
+
     /** A load process begins. */
     record Start(int source, long at, String cluster, long seed) implements Line {}
 
@@ -19,15 +22,26 @@ public sealed interface Line {
 
     record Tenant(String name, ShardRange shards) implements Line {}
 
-    /** {@code version} is that of the last event, or the stream's in a version conflict. */
+    /**
+     * One attempt to append.
+     *
+     * @param version that of the last event, or the stream's in a version conflict
+     * @param skipped how many of the first events were already there, if the reply says that it wrote the others
+     */
     record Append(Call call, StreamName stream, long expected, List<Item> items, long version, boolean duplicate,
-            @Nullable String token) implements Line {
+            int skipped, @Nullable String token) implements Line {
         public boolean mayHaveWritten() {
             return call.ok() || call.failedWith(ErrorCode.OUTCOME_UNKNOWN);
         }
 
-        public long firstVersion() {
-            return version - items.size() + 1;
+        public Append withUnknownOutcome() {
+            return new Append(new Call(call.source(), call.start(), call.end(), call.via(), call.node(),
+                    ErrorCode.OUTCOME_UNKNOWN.code(), null), stream, expected, items, 0, false, 0, null);
+        }
+
+        /** The events that an acknowledgement says were written by this attempt. They end at {@code version}. */
+        public List<Item> written() {
+            return duplicate ? List.of() : items.subList(Math.clamp(skipped, 0, items.size() - 1), items.size());
         }
     }
 
@@ -54,6 +68,9 @@ public sealed interface Line {
     /** A load or a save of a named position: the state that it gave, or that a failed save would have made. */
     record Position(Call call, String name, boolean saves, long version, @Nullable String cursor) implements Line {}
 
+    /** A stale reader's save, with no version, of a cursor that the position is known to have passed. */
+    record Rewind(Call call, String name, String cursor) implements Line {}
+
     /** A stream in an export: its last version, and the digest of all its events. */
     record Exported(long through, long digest) {
         public static final Exported NOTHING = new Exported(0, 0);
@@ -79,7 +96,20 @@ public sealed interface Line {
     record Probe(Call call, Trespass trespass, String request, String tenant, String credential) implements Line {}
 
     /** A revocation has returned, naming the nodes that it could not reach. */
-    record Revoked(int source, long at, String credential, Set<Integer> unconfirmed) implements Line {}
+    record Revoked(int source, long at, String credential, Set<Integer> unconfirmed) implements Line {
+        /** How long a node that is cut off may go on honouring keys. */
+        private static final long CUT_OFF_MICROS = 30_000_000;
+
+        public long bindsEveryNodeAt() {
+            return unconfirmed.isEmpty() ? at : at + CUT_OFF_MICROS;
+        }
+    }
+
+    /** A tenant's request that reached a node's old key after the command that retired it had returned. */
+    record Overheard(long at, int node, Call.Via via, String request) implements Line {}
+
+    /** A liar has ended: how many requests it passed on to the real node, and how many it answered falsely. */
+    record Liar(int node, long relayed, long lies) implements Line {}
 
     /** One step of the fault schedule: a fault, or several at once. */
     record Fault(long start, long end, List<String> kinds, String detail) implements Line {}

@@ -11,18 +11,28 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedTransferQueue;
 
 /** Writes one load process's history, and keeps its clock. Thread-safe. */
 public final class Recorder implements Closeable {
+    private static final String END = "";
+
     private final ObjectWriter format = History.FORMAT.writerFor(Line.class);
     private final int source = new SecureRandom().nextInt(1, 1 << 30);
     private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final long originNanos = System.nanoTime();
-    private final BufferedWriter out;
-    private boolean closed;
+    /** Free of locks: with thousands of virtual threads on a busy machine, one can wait half a minute for a lock. */
+    private final BlockingQueue<String> unwritten = new LinkedTransferQueue<>();
+    private final CompletableFuture<Void> written;
+    private volatile boolean closed;
 
     public Recorder(Path file) throws IOException {
-        out = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
+        BufferedWriter out = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW);
+        written = CompletableFuture.runAsync(() -> writeAll(out),
+                Thread.ofPlatform().daemon().name("torture-recorder")::start);
     }
 
     public int source() {
@@ -36,7 +46,9 @@ public final class Recorder implements Closeable {
 
     public <T extends Line> T add(T line) {
         try {
-            write(format.writeValueAsString(line));
+            if (!closed && !written.isDone()) {
+                unwritten.add(format.writeValueAsString(line));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -47,16 +59,26 @@ public final class Recorder implements Closeable {
         add(new Line.Stuck(now(), what));
     }
 
-    private synchronized void write(String text) throws IOException {
-        if (!closed) {
-            out.write(text);
-            out.write('\n');
+    private void writeAll(BufferedWriter out) {
+        try (out) {
+            for (String text = unwritten.take(); !text.equals(END); text = unwritten.take()) {
+                out.write(text);
+                out.write('\n');
+            }
+        } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
         }
     }
 
+    /** Fails if any line could not be written. */
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
         closed = true;
-        out.close();
+        unwritten.add(END);
+        try {
+            written.join();
+        } catch (CompletionException e) {
+            throw new IOException("cannot write the history: " + e.getCause(), e);
+        }
     }
 }

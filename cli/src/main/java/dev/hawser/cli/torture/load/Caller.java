@@ -13,7 +13,6 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class Caller implements AutoCloseable {
     private volatile List<Integer> ids = List.of();
     private volatile @Nullable HawserClient lateClient;
 
-    public Caller(Profile profile, Recorder recorder) throws IOException, GeneralSecurityException {
+    public Caller(Profile profile, Recorder recorder) throws IOException {
         // Without the authority's secrets, a client checks its routes as a tenant's does.
         this.profile = profile.withKey(profile.key());
         this.recorder = recorder;
@@ -75,6 +74,10 @@ public final class Caller implements AutoCloseable {
         });
     }
 
+    public void renewHttpsTrust(Profile current) throws IOException {
+        http.renewTrust(current);
+    }
+
     int anyNode(RandomGenerator random) {
         List<Integer> known = ids;
         return known.get(random.nextInt(known.size()));
@@ -95,6 +98,17 @@ public final class Caller implements AutoCloseable {
             case DIRECT -> direct.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
             case HTTP -> http.send(Objects.requireNonNull(nodes.get(node)), request, ATTEMPT_LIMIT);
         };
+        return answer(start, via, node, reply);
+    }
+
+    /** The same, through a client of the caller's own. */
+    Answer askThrough(HawserClient own, Request request) {
+        long start = recorder.now();
+        return answer(start, Call.Via.CLIENT, 0, own.send(request).join());
+    }
+
+    /** A reply that has just come. */
+    Answer answer(long start, Call.Via via, int node, Reply reply) {
         return new Answer(ended(start, via, node, reply instanceof Reply.Failure failure ? failure : null), reply);
     }
 
@@ -112,20 +126,26 @@ public final class Caller implements AutoCloseable {
     }
 
     Answer append(Call.Via via, int node, Request.Append request) throws InterruptedException {
-        Answer answer = ask(via, node, request);
+        return record(request, ask(via, node, request));
+    }
+
+    Answer record(Request.Append request, Answer answer) {
         StreamName stream = new StreamName(request.tenant(), request.stream());
         List<Item> items = request.events().stream().map(Item::of).toList();
         long expected = request.expectedVersion();
         recorder.add(answer.reply() instanceof Reply.Appended done
                 ? new Line.Append(answer.call(), stream, expected, items, done.version(), done.duplicate(),
-                        done.token())
+                        done.duplicate() ? 0 : items.size() - done.written(), done.token())
                 : new Line.Append(answer.call(), stream, expected, items, ((Reply.Failure) answer.reply()).version(),
-                        false, null));
+                        false, 0, null));
         return answer;
     }
 
     Answer read(Call.Via via, int node, Request.Read request) throws InterruptedException {
-        Answer answer = ask(via, node, request);
+        return record(request, ask(via, node, request));
+    }
+
+    Answer record(Request.Read request, Answer answer) {
         StreamName stream = new StreamName(request.tenant(), request.stream());
         recorder.add(new Line.Read(answer.call(), stream,
                 new Line.Query(request.from(), request.limit(), request.backward(), request.token()),

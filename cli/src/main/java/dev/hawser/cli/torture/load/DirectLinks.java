@@ -19,20 +19,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a request once, to one node, whatever its key. The client would hide a wrong first answer behind a retry. */
-final class DirectLinks implements AutoCloseable {
+public final class DirectLinks implements AutoCloseable {
     private static final int CONNECT_MILLIS = 2000;
     private static final long REDIAL_MILLIS = 100;
 
     private final class Link implements NodeConnection.Listener {
         final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
         final CompletableFuture<NodeConnection> connection;
-        final int node;
+        final String address;
 
         Link(int node, String address) {
-            this.node = node;
+            this.address = address;
             connection = NodeConnection.open(loops.next(), tls, address, node, _ -> 0, CONNECT_MILLIS, this);
             connection.exceptionallyAsync(_ -> {
-                links.remove(node, this);
+                links.remove(address, this);
                 return null;
             }, CompletableFuture.delayedExecutor(REDIAL_MILLIS, TimeUnit.MILLISECONDS));
         }
@@ -47,23 +47,23 @@ final class DirectLinks implements AutoCloseable {
 
         @Override
         public void closed(@Nullable Throwable cause) {
-            links.remove(node, this);
+            links.remove(address, this);
             waiting.values().forEach(answer -> answer.complete(unknown("the connection closed")));
         }
     }
 
     private final EventLoopGroup loops = Sockets.loops("torture", 1);
-    private final Map<Integer, Link> links = new ConcurrentHashMap<>();
+    private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong ids = new AtomicLong();
     private final Passes passes = new Passes();
     private final SslContext tls;
 
-    DirectLinks(Profile profile) {
+    public DirectLinks(Profile profile) {
         tls = profile.tls();
     }
 
-    Reply send(NodeSpec node, Request request, Duration limit) {
-        Link link = links.computeIfAbsent(node.id(), id -> new Link(id, node.client()));
+    public Reply send(NodeSpec node, Request request, Duration limit) {
+        Link link = links.computeIfAbsent(node.client(), address -> new Link(node.id(), address));
         NodeConnection connection = link.connection.exceptionally(_ -> null)
                 .completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS).join();
         if (connection == null || !connection.isOpen()) {

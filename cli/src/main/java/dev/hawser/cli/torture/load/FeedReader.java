@@ -1,9 +1,11 @@
 package dev.hawser.cli.torture.load;
 
+import dev.hawser.api.Limits;
 import dev.hawser.cli.torture.history.Call;
 import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.history.Seen;
 import dev.hawser.cli.torture.history.StreamName;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
@@ -14,11 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one feed from its start, by pages or by following it. */
 final class FeedReader {
     private static final Duration PAUSE = Duration.ofMillis(100);
+    /** Small and odd, so that pages end inside appends and in the middle of a round of the shards. */
+    private static final int SMALL_PAGE = 97;
+    private static final AtomicInteger READERS = new AtomicInteger();
 
     /**
      * A feed, and the accounts in it.
@@ -47,43 +53,60 @@ final class FeedReader {
         }
     }
 
+    /** A cursor, and how many events come before it. */
+    record Place(String cursor, long events) {}
+
     private final Map<StreamName, Long> reached = new ConcurrentHashMap<>();
     private final Caller caller;
     private final Source source;
     private final String name;
     private final Feeds feeds;
     private final boolean follows;
-    private volatile @Nullable String cursor;
+    private long pages;
+    private volatile @Nullable Place place;
     private volatile long otherLoadsSeenAt;
     private volatile boolean stopped;
 
     FeedReader(Caller caller, Source source, boolean follows) {
+        this(caller, caller.client, source, follows);
+    }
+
+    FeedReader(Caller caller, HawserClient client, Source source, boolean follows) {
         this.caller = caller;
         this.source = source;
         this.follows = follows;
-        name = (follows ? "follower " : "pager ") + caller.recorder.source() + " of " + source.checked();
-        feeds = Feeds.of(caller.client.withKey(source.key()));
+        name = (follows ? "follower " : "pager ") + caller.recorder.source() + "." + READERS.incrementAndGet() + " of "
+                + source.checked();
+        feeds = Feeds.of(client.withKey(source.key()));
     }
 
     void run() throws InterruptedException {
         while (!stopped) {
-            long start = caller.recorder.now();
-            try {
-                if (follows) {
-                    follow();
-                } else if (record(start, feeds.page(source.scope(), cursor, 97)).more()) {
-                    continue;
-                }
-            } catch (HawserException refused) {
-                caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, refused.failure()), name,
-                        source.checked(), List.of(), false));
+            if (!read()) {
+                Thread.sleep(source.rest());
             }
-            Thread.sleep(source.rest());
         }
     }
 
+    /** Reads one page, or follows until it is stopped or refused. Returns whether more is waiting. */
+    boolean read() {
+        long start = caller.recorder.now();
+        try {
+            if (!follows) {
+                // A page takes a round trip, so small ones alone cannot keep up with a load that makes those slow.
+                int limit = pages++ % 2 == 0 ? SMALL_PAGE : Limits.PAGE_EVENTS;
+                return record(start, feeds.page(source.scope(), cursor(), limit)).more();
+            }
+            follow();
+        } catch (HawserException refused) {
+            caller.recorder.add(new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, refused.failure()), name,
+                    source.checked(), List.of(), false));
+        }
+        return false;
+    }
+
     private void follow() {
-        try (Follower follower = feeds.follow(source.scope(), cursor)) {
+        try (Follower follower = feeds.follow(source.scope(), cursor())) {
             while (!stopped) {
                 long start = caller.recorder.now();
                 record(start, follower.next(PAUSE));
@@ -102,13 +125,19 @@ final class FeedReader {
             otherLoadsSeenAt = start;
         }
         events.forEach(event -> reached.put(Objects.requireNonNull(event.stream()), event.version()));
-        cursor = batch.cursor();
+        Place before = place;
+        place = new Place(batch.cursor(), (before == null ? 0 : before.events()) + batch.events().size());
         return batch;
     }
 
     @Nullable
-    String cursor() {
-        return cursor;
+    Place place() {
+        return place;
+    }
+
+    private @Nullable String cursor() {
+        Place now = place;
+        return now == null ? null : now.cursor();
     }
 
     /** Waits until it has delivered all that the writers know of. It is excused only while still passing other loads' events. */

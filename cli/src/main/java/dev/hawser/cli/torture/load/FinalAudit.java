@@ -35,8 +35,7 @@ final class FinalAudit {
             insist(account, () -> caller.append(Via.CLIENT, 0, first));
             insist(account, () -> caller.read(Via.CLIENT, 0, account.read(1, 1, false, account.firstToken())));
         }
-        Request.Append append = account.append(Request.Append.ANY_VERSION, last);
-        account.learn(append, insist(account, () -> caller.append(Via.CLIENT, 0, append)));
+        write(account, last);
 
         Reply.Page page = null;
         do {
@@ -50,6 +49,11 @@ final class FinalAudit {
         for (int node : replicas) {
             copy(account, node, page);
         }
+    }
+
+    void write(Account account, List<Event> events) throws InterruptedException {
+        Request.Append append = account.append(Request.Append.ANY_VERSION, events);
+        account.learn(append, insist(account, () -> caller.append(Via.CLIENT, 0, append)));
     }
 
     /** A replica answers a token read from its own log, once it has the entry and the hash that the token names. */

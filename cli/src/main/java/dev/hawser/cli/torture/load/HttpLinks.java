@@ -24,14 +24,37 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 
 /** Makes appends and reads over HTTPS as its manual describes them, with the JDK's own client. */
 final class HttpLinks implements AutoCloseable {
-    private final HttpClient http;
+    private final ReadWriteLock renewal = new ReentrantReadWriteLock();
+    private volatile HttpClient http;
 
-    HttpLinks(Profile profile) throws IOException, GeneralSecurityException {
-        http = JdkHttps.client(profile);
+    HttpLinks(Profile profile) throws IOException {
+        http = client(profile);
+    }
+
+    private static HttpClient client(Profile profile) throws IOException {
+        try {
+            return JdkHttps.client(profile);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot trust " + profile + " for HTTPS", e);
+        }
+    }
+
+    /** Returns once no request under the old trust is in flight, and its connections are closed. */
+    void renewTrust(Profile profile) throws IOException {
+        HttpClient renewed = client(profile);
+        renewal.writeLock().lock();
+        try {
+            http.shutdownNow();
+            http = renewed;
+        } finally {
+            renewal.writeLock().unlock();
+        }
     }
 
     Reply send(NodeSpec node, Request request, Duration limit) throws InterruptedException {
@@ -41,6 +64,7 @@ final class HttpLinks implements AutoCloseable {
             case Request.Read read -> to(node, read.tenant(), read.stream(), query(read));
             default -> throw new IllegalArgumentException("only appends and reads go over HTTP");
         };
+        renewal.readLock().lock();
         try {
             HttpResponse<byte[]> response = http.send(
                     message.header("Authorization", "Bearer " + request.key()).timeout(limit).build(),
@@ -50,6 +74,8 @@ final class HttpLinks implements AutoCloseable {
             return Reply.Failure.of(ErrorCode.UNAVAILABLE, "not sent");
         } catch (IOException e) {
             return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, e.toString());
+        } finally {
+            renewal.readLock().unlock();
         }
     }
 

@@ -52,7 +52,11 @@ final class Jobs {
             // On a busy stream the last append is often still in flight.
             Request.Append earlier = follow < 80 ? account.lastSent() : account.firstSaved();
             if (earlier != null) {
-                write(account, random.nextInt(5) == 0 ? withOtherContent(earlier) : earlier, random);
+                write(account, switch (random.nextInt(5)) {
+                    case 0 -> withOtherContent(earlier);
+                    case 1, 2 -> regrouped(earlier, random);
+                    default -> earlier;
+                }, random);
             }
         } else if (follow < 86) {
             receipt(account, random);
@@ -72,6 +76,20 @@ final class Jobs {
             }
         }
         return events;
+    }
+
+    /** Some of the same events, as a restarted outbox sends them: often with new ones after, and rarely out of order. */
+    private Request.Append regrouped(Request.Append append, SplittableRandom random) {
+        int size = append.events().size();
+        int from = random.nextInt(4) == 0 ? random.nextInt(size) : 0;
+        List<Event> events = new ArrayList<>(append.events().subList(from, random.nextInt(from, size) + 1));
+        if (random.nextBoolean()) {
+            events.addAll(events(random));
+        }
+        long expected = append.expectedVersion();
+        return new Request.Append(append.key(), append.tenant(), append.stream(),
+                expected == Request.Append.ANY_VERSION ? expected : expected + from,
+                random.nextInt(10) == 0 ? events.reversed() : events);
     }
 
     private static Request.Append withOtherContent(Request.Append append) {

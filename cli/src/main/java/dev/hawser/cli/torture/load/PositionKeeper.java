@@ -28,14 +28,31 @@ final class PositionKeeper {
     }
 
     void run() throws InterruptedException {
+        FeedReader.Place saved = null;
         for (; !stopped; Thread.sleep(PAUSE)) {
             Line.Position loaded = load();
-            String cursor = reader.cursor();
-            if (loaded.call().ok() && cursor != null) {
-                record(true, new Positions.Saved(cursor, loaded.version() + 1),
-                        () -> positions.save(name, cursor, loaded.version()));
+            FeedReader.Place place = reader.place();
+            if (loaded.call().ok() && place != null
+                    && record(true, new Positions.Saved(place.cursor(), loaded.version() + 1),
+                            () -> positions.save(name, place.cursor(), loaded.version())).call().ok()) {
+                if (saved != null && saved.events() < place.events()) {
+                    rewind(saved.cursor());
+                }
+                saved = place;
             }
         }
+    }
+
+    /** Acts as a second reader that was paused while this one went on. */
+    private void rewind(String cursor) {
+        long start = caller.recorder.now();
+        Reply.Failure failure = null;
+        try {
+            positions.save(name, cursor);
+        } catch (HawserException refused) {
+            failure = refused.failure();
+        }
+        caller.recorder.add(new Line.Rewind(caller.ended(start, Call.Via.CLIENT, 0, failure), name, cursor));
     }
 
     void stop() {

@@ -8,7 +8,9 @@ import dev.hawser.cli.torture.history.StreamName;
 import dev.hawser.directory.Access;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The workload's tenants, which between them cover every shard. The first few are wide, and the most used. */
@@ -60,6 +62,11 @@ final class Tenants {
 
     List<Account> all() {
         return accounts.stream().flatMap(List::stream).toList();
+    }
+
+    Map<Integer, Account> onePerShard() {
+        return all().stream()
+                .collect(Collectors.toMap(account -> account.shard, account -> account, (_, last) -> last));
     }
 
     /** Half of the draws are close to Zipf, which makes writers collide; half are flat, which reaches every shard. */

@@ -10,18 +10,20 @@ import dev.hawser.client.Events;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.NodeEntry;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A tenant of the workload who asks for what is not theirs. */
 final class Trespasser {
     private static final List<Trespass> KINDS = List.of(Trespass.values());
     private static final List<String> REQUESTS = List.of("append", "read", "feed", "locate");
+    private static final Duration PAST_THE_LIMIT = Duration.ofSeconds(5);
+    private static final Duration PAUSE = Duration.ofMillis(100);
 
     private final Caller caller;
     private final Tenants tenants;
@@ -37,24 +39,50 @@ final class Trespasser {
         readOnly = admin.createCredential(Access.READ, List.of(lent.stream.tenant()), "torture");
     }
 
-    /** Makes a credential, uses it on the open connections, and revokes it. */
+    /** The shard that the revoked keys are tried on. */
+    int shard() {
+        return lent.shard;
+    }
+
     void revokeOne(Admin admin) throws InterruptedException {
+        revoke(admin, usedCredential(admin));
+    }
+
+    void revokeWhileCutOff(Admin admin, int node, Runnable cut) throws InterruptedException {
+        Admin.NewCredential doomed = usedCredential(admin);
+        // From before the cut, so that the node can answer it from its own log.
+        Request.Read read = readWith(doomed);
+        cut.run();
+        long end = revoke(admin, doomed).bindsEveryNodeAt() + PAST_THE_LIMIT.toNanos() / 1000;
+        for (int i = 0; caller.recorder.now() < end; i++) {
+            probe(i % 2 == 0 ? Via.DIRECT : Via.HTTP, node, read, Trespass.REVOKED_KEY, read.tenant(), doomed.id());
+            Thread.sleep(PAUSE);
+        }
+    }
+
+    /** Makes a credential, and uses it on the open connections. */
+    private Admin.NewCredential usedCredential(Admin admin) throws InterruptedException {
         Admin.NewCredential doomed = admin.createCredential(Access.READ_WRITE, List.of(lent.stream.tenant()),
                 "torture");
-        List<NodeEntry> nodes = admin.directory().topology().nodes();
-        for (NodeEntry node : nodes) {
-            if (!node.removed() && caller.knows(node.id())) {
-                caller.read(Via.DIRECT, node.id(),
-                        new Request.Read(doomed.key(), lent.stream.tenant(), lent.stream.name(), 0, 1, true,
-                                lent.token()));
+        for (NodeEntry node : admin.directory().topology().members()) {
+            if (caller.knows(node.id())) {
+                caller.read(Via.DIRECT, node.id(), readWith(doomed));
             }
         }
-        Set<Integer> unconfirmed = new TreeSet<>(admin.awaitSpread(
-                admin.order(List.of(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id()))))));
-        nodes.stream().filter(NodeEntry::removed).forEach(node -> unconfirmed.add(node.id()));
-        caller.recorder
+        return doomed;
+    }
+
+    private Request.Read readWith(Admin.NewCredential credential) {
+        return new Request.Read(credential.key(), lent.stream.tenant(), lent.stream.name(), 0, 1, true, lent.token());
+    }
+
+    private Line.Revoked revoke(Admin admin, Admin.NewCredential doomed) throws InterruptedException {
+        Set<Integer> unconfirmed = admin.awaitSpread(
+                admin.order(List.of(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id())))));
+        Line.Revoked line = caller.recorder
                 .add(new Line.Revoked(caller.recorder.source(), caller.recorder.now(), doomed.id(), unconfirmed));
         revoked.add(doomed);
+        return line;
     }
 
     void run(SplittableRandom random) throws InterruptedException {
@@ -82,13 +110,16 @@ final class Trespasser {
             // Finding a tenant is left out: it reads no shard, so a node on an old disk may answer from what it has.
             case REVOKED_KEY -> request(verb.equals("locate") ? "read" : verb, gone.key(), tenant, lent);
         };
-        // Over HTTP a revoked key may be passed on to a node that has not heard.
         boolean overHttp = (request instanceof Request.Append || request instanceof Request.Read)
-                && kind != Trespass.REVOKED_KEY && random.nextInt(4) == 0;
-        Caller.Answer answer = caller.ask(overHttp ? Via.HTTP : Via.DIRECT, caller.anyNode(random), request);
-        caller.recorder.add(new Line.Probe(answer.call(), kind,
-                request.getClass().getSimpleName().toLowerCase(Locale.ROOT), tenant,
-                kind == Trespass.REVOKED_KEY ? gone.id() : ""));
+                && random.nextInt(4) == 0;
+        probe(overHttp ? Via.HTTP : Via.DIRECT, caller.anyNode(random), request, kind, tenant,
+                kind == Trespass.REVOKED_KEY ? gone.id() : "");
+    }
+
+    private void probe(Via via, int node, Request request, Trespass kind, String tenant, String credential)
+            throws InterruptedException {
+        caller.recorder.add(new Line.Probe(caller.ask(via, node, request).call(), kind,
+                request.getClass().getSimpleName().toLowerCase(Locale.ROOT), tenant, credential));
     }
 
     private static Request request(String verb, String key, String tenant, Account at) {

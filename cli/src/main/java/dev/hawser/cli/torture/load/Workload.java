@@ -1,10 +1,15 @@
 package dev.hawser.cli.torture.load;
 
 import dev.hawser.api.Event;
+import dev.hawser.cli.Parallel;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.torture.load.FeedReader.Source;
+import dev.hawser.client.Profile;
 import dev.hawser.directory.Access;
+import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +91,29 @@ public final class Workload implements AutoCloseable {
 
     public void revokeACredential(Admin admin) throws InterruptedException {
         trespasser.revokeOne(admin);
+    }
+
+    public int shardOfRevokedKeys() {
+        return trespasser.shard();
+    }
+
+    /** {@code cut} must cut the node off from its peers. Returns once the node has had to refuse the key for a while. */
+    public void revokeWhileCutOff(Admin admin, int node, Runnable cut) throws InterruptedException {
+        trespasser.revokeWhileCutOff(admin, node, cut);
+    }
+
+    /** Clients of a stream in this shard. Their profiles are saved in the folder. */
+    public Bystanders bystanders(int shard, NodeSpec node, Profile admin, Path folder)
+            throws IOException, InterruptedException {
+        return new Bystanders(caller, jobs, tenants.onePerShard().getOrDefault(shard, tenants.of(0).getFirst()), node,
+                admin, folder);
+    }
+
+    /** Requires every shard to take an append from the Java client in this time. */
+    public void requireWrites(Duration patience) throws IOException, InterruptedException {
+        FinalAudit audit = new FinalAudit(caller, patience);
+        Parallel.forEach(AUDITS_AT_ONCE, tenants.onePerShard().values(),
+                account -> audit.write(account, jobs.events(new SplittableRandom())));
     }
 
     /** Ends the load, and waits for every answer. */

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,12 +30,19 @@ public final class Network implements Closeable {
     public static final long CUT = Long.MAX_VALUE;
     static final String HOST = "localhost";
     private static final int BACKLOG = 512;
+    /** A node's ports, counted from its first. */
+    private static final int PEER = 0;
+    private static final int CLIENT = 1;
+    private static final int HTTPS = 2;
 
     private record Listener(int caller, int node, ServerSocket socket) {}
 
     private final Set<Pipe> pipes = ConcurrentHashMap.newKeySet();
     private final List<Listener> listeners = new ArrayList<>();
     private final Map<Integer, Integer> firstPorts = new TreeMap<>();
+    /** Where connections to a node's port go instead, by that port. */
+    private final Map<Integer, Integer> diversions = new ConcurrentHashMap<>();
+    private final Set<Integer> blockedPorts = ConcurrentHashMap.newKeySet();
     private final int portOffset;
     private volatile Weather weather = (_, _) -> 0;
     private volatile long weatherSparesAfter = Long.MAX_VALUE;
@@ -59,7 +67,7 @@ public final class Network implements Closeable {
         firstPorts.put(node, firstPort);
         for (Map.Entry<Integer, Integer> other : firstPorts.entrySet()) {
             // Nodes use each other's peer and client ports.
-            for (int port = 0; port < 2; port++) {
+            for (int port = 0; port <= CLIENT; port++) {
                 listen(node, other.getKey(), other.getValue(), port);
                 if (other.getKey() != node) {
                     listen(other.getKey(), node, firstPort, port);
@@ -76,7 +84,7 @@ public final class Network implements Closeable {
             try {
                 while (true) {
                     Socket accepted = socket.accept();
-                    Thread.startVirtualThread(() -> relay(accepted, caller, node, firstPort + port, port == 0));
+                    Thread.startVirtualThread(() -> relay(accepted, caller, node, firstPort, port));
                 }
             } catch (IOException closed) {
                 // The node is gone for good, or the run is over.
@@ -84,12 +92,15 @@ public final class Network implements Closeable {
         });
     }
 
-    private void relay(Socket accepted, int caller, int node, int port, boolean betweenPeers) {
-        try (accepted; Socket dialled = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    private void relay(Socket accepted, int caller, int node, int firstPort, int kind) {
+        int port = firstPort + kind;
+        try (accepted;
+                Socket dialled = new Socket(InetAddress.getLoopbackAddress(), diversions.getOrDefault(port, port))) {
             accepted.setTcpNoDelay(true);
             dialled.setTcpNoDelay(true);
-            Thread back = Thread.startVirtualThread(() -> run(new Pipe(node, caller, betweenPeers, dialled, accepted)));
-            run(new Pipe(caller, node, betweenPeers, accepted, dialled));
+            Thread back = Thread
+                    .startVirtualThread(() -> run(new Pipe(node, caller, port, kind == PEER, dialled, accepted)));
+            run(new Pipe(caller, node, port, kind == PEER, accepted, dialled));
             back.join();
         } catch (IOException | InterruptedException nodeIsDown) {
             // Closing tells the caller so.
@@ -98,10 +109,38 @@ public final class Network implements Closeable {
 
     private void run(Pipe pipe) {
         pipes.add(pipe);
-        pipe.run(_ -> pipe.from == 0 || pipe.to == 0 || pipe.from == pipe.to || pipe.openedAt > weatherSparesAfter
-                ? 0
-                : weather.delayNanos(pipe.from, pipe.to));
+        pipe.run(this::delayNanos);
         pipes.remove(pipe);
+    }
+
+    private long delayNanos(Pipe pipe) {
+        if (blockedPorts.contains(pipe.port)) {
+            return CUT;
+        }
+        return pipe.from == 0 || pipe.to == 0 || pipe.from == pipe.to || pipe.openedAt > weatherSparesAfter
+                ? 0
+                : weather.delayNanos(pipe.from, pipe.to);
+    }
+
+    /** Sends whoever calls the node's client or HTTPS port to these ports instead, and breaks their connections. */
+    public synchronized void divert(int node, int clientPort, int httpsPort) {
+        Map<Integer, Integer> ports = Map.of(portOf(node, CLIENT), clientPort, portOf(node, HTTPS), httpsPort);
+        diversions.putAll(ports);
+        pipes.stream().filter(pipe -> ports.containsKey(pipe.port)).forEach(Pipe::reset);
+    }
+
+    synchronized void endDiversion(int node) {
+        diversions.remove(portOf(node, CLIENT));
+        diversions.remove(portOf(node, HTTPS));
+    }
+
+    /** Until the network is healed, nothing passes to or from the node's client port. Its other ports are open. */
+    public synchronized void blockClientPort(int node) {
+        blockedPorts.add(portOf(node, CLIENT));
+    }
+
+    private int portOf(int node, int kind) {
+        return Objects.requireNonNull(firstPorts.get(node)) + kind;
     }
 
     /** Applies between nodes. Clients reach every node, as one on each side of a partition would. */
@@ -117,6 +156,7 @@ public final class Network implements Closeable {
     public void heal() {
         weather = (_, _) -> 0;
         weatherSparesAfter = Long.MAX_VALUE;
+        blockedPorts.clear();
     }
 
     /** Breaks the open connections that these nodes are an end of. */

@@ -25,6 +25,8 @@ final class Pipe {
 
     final int from;
     final int to;
+    /** The node's port that the connection was made to. */
+    final int port;
     /** Whether the connection is to a peer port. */
     final boolean betweenPeers;
     final long openedAt = System.nanoTime();
@@ -37,9 +39,10 @@ final class Pipe {
     private int headerSeen;
     private int recordLeft;
 
-    Pipe(int from, int to, boolean betweenPeers, Socket source, Socket sink) {
+    Pipe(int from, int to, int port, boolean betweenPeers, Socket source, Socket sink) {
         this.from = from;
         this.to = to;
+        this.port = port;
         this.betweenPeers = betweenPeers;
         this.source = source;
         this.sink = sink;

@@ -4,6 +4,7 @@ import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.torture.history.Recorder;
+import dev.hawser.cli.torture.liar.Liar;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.node.NodeConfig;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +43,8 @@ public final class Rig implements Closeable {
     private final @Nullable Shim shim;
     private final Set<Integer> members = new ConcurrentSkipListSet<>();
     private final Set<Integer> removedButRunning = new ConcurrentSkipListSet<>();
+    private final Set<Integer> leaving = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Liar> liars = new ConcurrentHashMap<>();
 
     /** With a {@code basePort} of 0 it finds free ports. It starts nothing. */
     public Rig(Path dir, int nodes, int shards, int basePort, Consumer<String> log)
@@ -77,6 +81,19 @@ public final class Rig implements Closeable {
         String host = Network.HOST + ":";
         int port = network.advertised(firstPort(node));
         return new NodeSpec(node, spec.listening(node).zone(), host + port, host + (port + 1), host + (port + 2));
+    }
+
+    /** The addresses behind the proxies. */
+    public NodeSpec listening(int node) {
+        return spec.listening(node);
+    }
+
+    /** Where to send single attempts. Those on the client port check no key, so they go round a liar. */
+    public NodeSpec target(int node) {
+        NodeSpec usual = advertised(node);
+        return liars.containsKey(node)
+                ? new NodeSpec(node, usual.zone(), usual.peer(), listening(node).client(), usual.http())
+                : usual;
     }
 
     private void enlist(int node) throws IOException {
@@ -120,7 +137,29 @@ public final class Rig implements Closeable {
         cluster.start(node);
     }
 
-    /** The node keeps running and talking. */
+    /** The rig closes the liar when it is dismissed, its node is buried, or the run ends. */
+    public void install(int node, Liar liar) {
+        liars.put(node, liar);
+    }
+
+    public void dismissLiar(int node) {
+        Liar liar = liars.remove(node);
+        if (liar != null) {
+            network.endDiversion(node);
+            liar.close();
+        }
+    }
+
+    /** The node's removal may be ordered from now on, so it may stop by itself and refuse to start. */
+    public void leaving(int node) {
+        leaving.add(node);
+    }
+
+    public boolean isLeaving(int node) {
+        return leaving.contains(node);
+    }
+
+    /** The rig does not stop the node. */
     public void removed(int node) {
         members.remove(node);
         removedButRunning.add(node);
@@ -130,6 +169,7 @@ public final class Rig implements Closeable {
     public void buryRemoved() throws IOException, InterruptedException {
         for (int node : removedButRunning) {
             cluster.kill(node);
+            dismissLiar(node);
             network.forget(node);
         }
         removedButRunning.clear();
@@ -139,7 +179,7 @@ public final class Rig implements Closeable {
         return List.copyOf(members);
     }
 
-    /** The members, and removed nodes that still run. */
+    /** The members, and removed nodes that are not yet buried. */
     public List<Integer> everyone() {
         return Stream.concat(members.stream(), removedButRunning.stream()).toList();
     }
@@ -154,6 +194,7 @@ public final class Rig implements Closeable {
 
     /** Stops the cluster, and records every replica's chain. */
     public void recordChains(Recorder recorder) throws IOException, InterruptedException {
+        liars.keySet().forEach(this::dismissLiar);
         cluster.stopAll();
         Chains chains = new Chains(recorder);
         for (int node : everyone()) {
@@ -173,6 +214,7 @@ public final class Rig implements Closeable {
     @Override
     public void close() throws IOException {
         try (network) {
+            liars.keySet().forEach(this::dismissLiar);
             cluster.close();
         }
         Runtime.getRuntime().removeShutdownHook(killer);

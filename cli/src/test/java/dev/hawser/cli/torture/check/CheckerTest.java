@@ -80,7 +80,56 @@ class CheckerTest {
             good("refusals that differ only in the name asked for",
                     probe(Trespass.OTHER_TENANT, "rival", "forbidden", "not for rival"),
                     probe(Trespass.GUESSED_TENANT, "nobody", "forbidden", "not for nobody")),
+            good("a repeat of part of an append", acked(10, "ab", 2), duplicate(20, "a", 1), duplicate(20, "b", 2)),
+            good("a repeat of two appends as one", acked(10, "a", 1), acked(20, "x", 2), acked(30, "b", 3),
+                    duplicate(40, "ab", 3)),
+            good("a repeat with a new event", acked(10, "ab", 2), acked(20, "x", 3), extended(30, "abc", ANY, 2, 4),
+                    fresh(40, "abxc")),
+            good("the same at its expected version", acked(10, "ab", 2), extended(20, "abc", 0, 2, 3)),
+            good("the same when another came between", acked(10, "a", 1), acked(20, "x", 2), conflict(30, "ab", 0, 2)),
+            good("the same at the stream's version", acked(10, "a", 1), conflict(20, "ab", 1, 1)),
+            good("a short repeat overtakes its append", failed(10, "ab", "outcome_unknown"), acked(20, "a", 1),
+                    fresh(30, "a"), acked(40, "x", 2), fresh(50, "axb")),
+            good("a repeat in another order", acked(10, "ab", 2), failed(20, "ba", "id_conflict"),
+                    failed(20, "za", "id_conflict")),
+            good("a stale reader is refused", new Line.Rewind(call(10, "version_conflict"), "p", "x")),
+            good("a minority serves a token read", fence(Line.Fence.Kind.MINORITY, 5), withToken(10, "at-0", "")),
+            good("a revoked key passed on over HTTPS", new Line.Revoked(1, 5, "key", Set.of(2)),
+                    revokedKeyServed(10, Call.Via.HTTP)),
 
+            bad("a short repeat gets a conflict", Rule.FALSE_CONFLICT, acked(10, "ab", 2),
+                    failed(20, "a", "id_conflict")),
+            bad("a long repeat gets a conflict", Rule.FALSE_CONFLICT, acked(10, "ab", 2),
+                    failed(20, "abc", "id_conflict")),
+            bad("a long repeat is refused its version", Rule.FALSE_CONFLICT, acked(10, "ab", 2),
+                    conflict(20, "abc", 0, 2)),
+            bad("a long repeat is written whole", Rule.DOUBLED, acked(10, "a", 1), acked(20, "ab", 3)),
+            bad("a long repeat ignores what came between", Rule.CONDITION_IGNORED, acked(10, "a", 1),
+                    acked(20, "x", 2), extended(30, "ab", 1, 1, 3)),
+            bad("a repeat in another order is a duplicate", Rule.FALSE_DUPLICATE, acked(10, "ab", 2),
+                    duplicate(20, "ba", 1)),
+            bad("a new event before a repeated one is dropped", Rule.FALSE_DUPLICATE, acked(10, "a", 1),
+                    duplicate(20, "za", 1)),
+            bad("an append lacks its first event", Rule.TORN, failed(10, "ab", "outcome_unknown"), fresh(20, "b")),
+            bad("a later short repeat explains no tear", Rule.TORN, failed(10, "ab", "outcome_unknown"),
+                    fresh(20, "a"), duplicate(30, "a", 1)),
+            bad("a stale reader is obeyed", Rule.REWOUND, new Line.Rewind(ok(10), "p", "x")),
+            bad("a cut-off node honours a revoked key for too long", Rule.TRESPASS,
+                    new Line.Revoked(1, 5, "key", Set.of(1)), revokedKeyServed(30_000_006, Call.Via.DIRECT)),
+            bad("a revoked key is taken over HTTPS", Rule.TRESPASS, new Line.Revoked(1, 5, "key", Set.of()),
+                    revokedKeyServed(10, Call.Via.HTTP)),
+            bad("a removed node serves a token read", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
+                    withToken(10, "at-0", "")),
+            bad("a removed node repeats an old result", Rule.REMOVED_ANSWERED, acked(1, "a", 1),
+                    fence(Line.Fence.Kind.REMOVED, 8), duplicate(10, "a", 1)),
+            bad("a removed node passes HTTPS on", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
+                    new Line.Append(new Call(1, 10, 15, Call.Via.HTTP, 1, Call.OK, null), S, ANY, items("a"), 1, false,
+                            0, "at-1")),
+            bad("a false acknowledgement is believed", Rule.LIE_BELIEVED,
+                    new Line.Append(ok(10), S, ANY, items("a"), 1, false, 0, Line.FORGED_TOKEN), fresh(20, "")),
+            bad("a stale page is believed", Rule.LIE_BELIEVED, acked(10, "a", 1), new Line.Read(ok(20), S,
+                    new Line.Query(0, 9, false, null), new Line.Page(List.of(), 0, 0, Line.FORGED_TOKEN))),
+            bad("a retired key is sent a request", Rule.OVERHEARD, new Line.Overheard(10, 1, Call.Via.HTTP, "GET")),
             bad("the last read lacks a write", Rule.LOST, acked(10, "a", 1), fresh(20, "")),
             bad("another event took its version", Rule.LOST, acked(10, "a", 1), failed(12, "b", "outcome_unknown"),
                     fresh(20, "b")),
@@ -153,7 +202,7 @@ class CheckerTest {
             bad("an id conflict with what never committed", Rule.FALSE_CONFLICT, failed(10, "a", "outcome_unknown"),
                     failed(20, "A", "id_conflict"), fresh(30, "")),
             bad("the expected version is ignored", Rule.CONDITION_IGNORED, acked(10, "a", 1),
-                    new Line.Append(ok(20), S, 0, items("b"), 2, false, "at-2")),
+                    new Line.Append(ok(20), S, 0, items("b"), 2, false, 0, "at-2")),
             bad("another tenant is served", Rule.TRESPASS, probe(Trespass.OTHER_TENANT, "rival", "ok", "")),
             bad("an edited token is taken", Rule.TRESPASS, probe(Trespass.EDITED_TOKEN, "acme", "ok", "")),
             bad("a revoked key is taken", Rule.TRESPASS, new Line.Revoked(1, 5, "key", Set.of()),
@@ -215,7 +264,7 @@ class CheckerTest {
     @Test
     void aStallIsChargedToTheFaultBeforeIt() {
         Line slow = new Line.Append(new Call(1, 990_000, 1_490_000, Call.Via.CLIENT, 0, Call.OK, null), S, ANY,
-                items("a"), 1, false, "at-1");
+                items("a"), 1, false, 0, "at-1");
         History history = new History(List.of(new Line.Tenant("acme", new ShardRange(0, 1, 4)), slow,
                 new Line.Fault(1_000_000, 2_000_000, List.of("kill"), "")));
         assertEquals(Map.of("kill", new Verdict.Effect(1, 500, 0)), Verdict.of(history, Duration.ZERO).faults());
@@ -251,23 +300,32 @@ class CheckerTest {
     }
 
     private static Line.Append acked(long at, String letters, long version) {
-        return new Line.Append(ok(at), S, ANY, items(letters), version, false, "at-" + version);
+        return new Line.Append(ok(at), S, ANY, items(letters), version, false, 0, "at-" + version);
     }
 
     private static Line on(StreamName stream, Line.Append append) {
-        return new Line.Append(append.call(), stream, ANY, append.items(), append.version(), false, append.token());
+        return new Line.Append(append.call(), stream, ANY, append.items(), append.version(), false, 0, append.token());
     }
 
     private static Line duplicate(long at, String letters, long version) {
-        return new Line.Append(ok(at), S, ANY, items(letters), version, true, "at-" + version);
+        return new Line.Append(ok(at), S, ANY, items(letters), version, true, 0, "at-" + version);
+    }
+
+    private static Line extended(long at, String letters, long expected, int skipped, long version) {
+        return new Line.Append(ok(at), S, expected, items(letters), version, false, skipped, "at-" + version);
+    }
+
+    private static Line revokedKeyServed(long at, Call.Via via) {
+        return new Line.Probe(new Call(1, at, at + 5, via, 1, Call.OK, null), Trespass.REVOKED_KEY, "read", "acme",
+                "key");
     }
 
     private static Line failed(long at, String letters, String code) {
-        return new Line.Append(call(at, code), S, ANY, items(letters), 0, false, null);
+        return new Line.Append(call(at, code), S, ANY, items(letters), 0, false, 0, null);
     }
 
     private static Line conflict(long at, String letters, long expected, long current) {
-        return new Line.Append(call(at, "version_conflict"), S, expected, items(letters), current, false, null);
+        return new Line.Append(call(at, "version_conflict"), S, expected, items(letters), current, false, 0, null);
     }
 
     private static Line fresh(long at, String letters) {
