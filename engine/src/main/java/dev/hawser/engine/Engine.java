@@ -95,7 +95,7 @@ public final class Engine {
 
     private boolean tick(long late) {
         long failure = loop.settings.failureNanos();
-        boolean healthy = loop.store.health() == Store.Health.OK && flusher.diskStillNanos() < failure;
+        boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < failure;
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
         liveness.look(healthy, queueing, flusher.syncWaitNanos(), late, shards);
         shards.waits.tick();

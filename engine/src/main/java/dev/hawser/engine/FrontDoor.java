@@ -13,6 +13,7 @@ import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Token;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +61,35 @@ final class FrontDoor {
     }
 
     void handle(Request request, Reservation reservation, Consumer<Reply> client) {
-        handle(request, reservation, false, reply -> {
-            if (reply instanceof Reply.Failure failure) {
-                loop.counters.countRefusal(failure.code());
+        Consumer<Reply> reply = new Answer(client);
+        try {
+            handle(request, reservation, false, reply);
+        } catch (RuntimeException | InternalError unexpected) {
+            Reply.Failure refusal = loop.requestFailed(unexpected);
+            // A mapping's fault is thrown some time after the access, so an append may be on its way by then.
+            reply.accept(request instanceof Request.Append
+                    ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
+                    : refusal);
+        }
+    }
+
+    /** Passes on the first reply to a request, and counts it if it is a refusal. */
+    private final class Answer extends AtomicBoolean implements Consumer<Reply> {
+        private final Consumer<Reply> client;
+
+        Answer(Consumer<Reply> client) {
+            this.client = client;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            if (compareAndSet(false, true)) {
+                if (reply instanceof Reply.Failure failure) {
+                    loop.counters.countRefusal(failure.code());
+                }
+                client.accept(reply);
             }
-            client.accept(reply);
-        });
+        }
     }
 
     private void handle(Request request, Reservation reservation, boolean waited, Consumer<Reply> reply) {
@@ -200,7 +224,12 @@ final class FrontDoor {
             appending.leave(tenant.id(), cost);
             reply.accept(answer);
         }, draft, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
-        pending.precedents = Precedents.ahead(loop.store, shard, draft);
+        try {
+            pending.precedents = Precedents.ahead(loop.store, shard, draft);
+        } catch (RuntimeException | InternalError unexpected) {
+            pending.answer(loop.requestFailed(unexpected));
+            return null;
+        }
         loop.post(Errand.forAppend(id, pending,
                 () -> shards.fairQueue.submit(draft.tenantId(), () -> shard.appends.submit(pending))));
         return null;

@@ -1,5 +1,7 @@
 package dev.hawser.engine;
 
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.Store;
@@ -144,12 +146,13 @@ final class Loop {
     }
 
     /**
-     * From any thread. The node hands its shards over for a while, but goes on following: the same request may reach
-     * every member in turn, and must not stop them all.
+     * From any thread; it returns the refusal. The node hands its shards over for a while, but goes on following: the
+     * same request may reach every member in turn, and must not stop them all.
      */
-    void requestFailed(Throwable cause) {
+    Reply.Failure requestFailed(Throwable cause) {
         failedRequest.set(true);
         platform.requestFailed(cause);
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node met an unexpected error; ask another");
     }
 
     boolean takeFailedRequest() {

@@ -58,8 +58,7 @@ final class Pages {
             }
             reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
         } catch (RuntimeException | InternalError unexpected) {
-            set.loop.requestFailed(unexpected);
-            reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica met an unexpected error; ask another");
+            reply = set.loop.requestFailed(unexpected);
         }
         if (reply != null) {
             pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);

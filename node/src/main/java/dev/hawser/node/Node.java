@@ -122,6 +122,8 @@ public final class Node implements AutoCloseable {
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
                 Integer.MAX_VALUE, secured -> wiring.keeper.relays.admit(secured, port::serve), refusals()));
         onClose(new HttpServer(this));
+        onClose(new ClientPortProbes(config.node(), engine(), threads().network().next(), () -> keys().dialPeer(),
+                config.failureTimeout()));
         wiring.start();
         onClose(wiring.keeper.inquireWhenOutOfTouch());
         Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,

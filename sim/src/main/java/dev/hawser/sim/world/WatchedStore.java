@@ -205,6 +205,9 @@ public final class WatchedStore implements Store {
 
     @Override
     public Head head(int shard, Id128 streamKey) {
+        if (readsFail) {
+            throw new InjectedError();
+        }
         return store.head(shard, streamKey);
     }
 
@@ -220,9 +223,6 @@ public final class WatchedStore implements Store {
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
-        if (readsFail) {
-            throw new InjectedError();
-        }
         return store.entry(shard, index);
     }
 
