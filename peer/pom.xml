@@ -14,5 +14,10 @@
       <artifactId>hawser-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>software.amazon.cryptools</groupId>
+      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+      <classifier>${accp.platform}</classifier>
+    </dependency>
   </dependencies>
 </project>

@@ -21,8 +21,9 @@
     <dependency>
       <groupId>software.amazon.cryptools</groupId>
       <artifactId>AmazonCorrettoCryptoProvider</artifactId>
-      <version>2.5.0</version>
       <classifier>${accp.platform}</classifier>
+      <!-- It is native code for one platform. A client checks its few signatures with Bouncy Castle. -->
+      <optional>true</optional>
     </dependency>
   </dependencies>
 </project>

@@ -183,7 +183,8 @@ public sealed interface Reply {
             case 2 -> new FeedPage(in.list(many, StoredEvent::read), in.number(), in.bool(),
                     in.list(many, Anchor::read));
             case 3 -> new Located(ShardRange.read(in), in.bytes());
-            case 4 -> new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
+            case 4 ->
+                new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
             case 5 -> new Result(in.bytes());
             case 6 -> new Failure(in.choice(ErrorCode.ALL), in.string(), in.smallNumber(), in.number());
             case 7 -> new RoutesProof(in.bytes());

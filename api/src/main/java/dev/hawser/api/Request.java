@@ -155,6 +155,11 @@ public sealed interface Request {
             return RECOVERY.contains(operation);
         }
 
+        /** Whether it is a step in giving a node a new key. */
+        public boolean isForEnrolling() {
+            return operation.equals("next-keys") || operation.equals("install-keys");
+        }
+
         /** Asks for the receipt of the event with an id or, if that is null, with a version. */
         public static Call receipt(String key, String tenant, String stream, long version, @Nullable String id) {
             return new Call(key, RECEIPT, new WireWriter().string(tenant).string(stream).number(version)

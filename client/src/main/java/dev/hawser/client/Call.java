@@ -3,6 +3,7 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.trust.DirectoryHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -11,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One request on its way to an answer, over however many attempts. Once submitted, only its lane touches it. */
 final class Call {
-    static final int NO_SHARD = -1;
-    /** As a hint: any node but the one that last gave routes. */
-    static final int ANOTHER_WITNESS = -1;
+    static final int NO_SHARD = Integer.MIN_VALUE;
 
     final Request request;
     /** The only node that may answer, or 0. */
     final int pinned;
     /** What this call takes from the client's memory budget. */
     final int bytes;
-    final long startedAt = System.nanoTime();
+    /** False for the client's own questions about trust, and for the calls by which an operator mends a cluster. */
+    final boolean needsLease;
+    final long startedAt;
     final long deadline;
     final Consumer<Reply> onReply;
 
@@ -33,6 +34,17 @@ final class Call {
     int attempts;
     /** Hints followed since the last pause. */
     int hops;
+    /** How often it has waited in vain for a lease. */
+    int leaseTries;
+    /** For a lookup, the node that refused it first, or 0. */
+    int refusedBy;
+    /** For a lookup, the head under which it asks for a proof. */
+    @Nullable
+    DirectoryHead head;
+    /** Whether it is for one link only, and ends with that link's first setback. */
+    boolean probe;
+    /** What goes on the wire. */
+    Request outgoing;
     long sentAt;
     long wakeAt;
     boolean done;
@@ -53,8 +65,12 @@ final class Call {
     private List<Link> abandoned = List.of();
     private boolean mayHaveRun;
 
-    Call(Request request, int pinned, int bytes, long timeoutNanos, Consumer<Reply> onReply) {
+    Call(Request request, int pinned, int bytes, boolean needsLease, long now, long timeoutNanos,
+            Consumer<Reply> onReply) {
         this.request = request;
+        this.needsLease = needsLease;
+        outgoing = request;
+        startedAt = now;
         this.pinned = pinned;
         this.bytes = bytes;
         this.deadline = startedAt + timeoutNanos + holdNanos();
@@ -81,7 +97,9 @@ final class Call {
                 || (request instanceof Request.Read && reply instanceof Reply.Page)
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
                 || (request instanceof Request.Locate && reply instanceof Reply.Located)
-                || (request instanceof Request.Routes && reply instanceof Reply.Routes)
+                || (outgoing instanceof Request.Routes && reply instanceof Reply.Routes)
+                || (outgoing instanceof Request.ProveRoutes && reply instanceof Reply.RoutesProof)
+                || (request instanceof Request.Confirm && reply instanceof Reply.Confirmation)
                 || (request instanceof Request.Call && reply instanceof Reply.Result);
     }
 
@@ -142,8 +160,8 @@ final class Call {
     }
 
     /**
-     * A node recognises a repeat before anything else, so a conflict shows the events absent. They also cannot commit
-     * later, unless the stream has yet to reach the expected version: a delayed attempt could still meet it there.
+     * A node recognises a whole repeat before anything else, so a conflict shows that no attempt has written. None can
+     * later: an id conflict is permanent, and so is a version conflict once the stream is past the expected version.
      */
     private boolean provesNeverWritten(Reply.Failure failure) {
         return request instanceof Request.Append append && (failure.code() == ErrorCode.ID_CONFLICT

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the deadline of each call, retries included
  * @param threads how many I/O threads share the work; each has connections of its own
  * @param memoryBytes how much unanswered requests may hold; beyond it, calls fail at once as {@code OVERLOADED}
- * @param routes where routes come from, or null to ask the cluster; called often, on the I/O threads
+ * @param routes routes that the application has, or null. They serve as seeds and can retire keys, and the cluster
+ *     must still prove its own. It is called often, on the I/O threads.
  * @param nearNode the node to use whenever it can serve a request, or 0 to spread requests over all that can
  * @param retiredKeysAccepted whether to talk to a node whose key is retired, as only re-enrolling that node needs to
  */

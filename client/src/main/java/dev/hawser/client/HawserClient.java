@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,9 +47,8 @@ public final class HawserClient implements AutoCloseable {
     /** Returns at once: each node is dialled when a request first needs it. */
     public static HawserClient connect(Profile profile, ClientOptions options) {
         SslContext tls = profile.tls();
-        // An operator must be able to reach the last node that is up, and checks for itself what it is told.
-        boolean wary = profile.authorities().isEmpty() && options.routes() == null;
-        return open(profile.cluster(), profile.seeds(), wary, () -> tls, options).withKey(profile.key());
+        return over(() -> new NettyIo(() -> tls), profile.cluster(), profile.seeds(), profile.retirements(), options)
+                .withKey(profile.key());
     }
 
     /**
@@ -63,13 +62,14 @@ public final class HawserClient implements AutoCloseable {
             throw new IllegalArgumentException(
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
-        return open(cluster, List.of(), false, tls, options);
+        return over(() -> new NettyIo(tls), cluster, List.of(), Retirements.NONE, options);
     }
 
-    private static HawserClient open(String cluster, List<String> seeds, boolean wary, Supplier<SslContext> tls,
+    /** For the simulator: a client with no credential, each of whose threads is taken from {@code threads}. */
+    public static HawserClient over(Supplier<Io> threads, String cluster, List<String> seeds, Retirements known,
             ClientOptions options) {
-        Shared shared = new Shared(cluster, seeds, wary, tls, options, new Locations(), new Passes(), new AtomicLong());
-        return new HawserClient(new Lanes(shared), "", options.timeout().toNanos(), 0);
+        Shared shared = new Shared(cluster, seeds, known, options);
+        return new HawserClient(new Lanes(shared, threads), "", options.timeout().toNanos(), 0);
     }
 
     /** The cluster's id, in hex. */
@@ -200,7 +200,7 @@ public final class HawserClient implements AutoCloseable {
 
     /** Routes a request that carries its own credential. The future never fails: a refusal is a reply. */
     public CompletableFuture<Reply> send(Request request) {
-        CompletableFuture<Reply> result = new CompletableFuture<>();
+        CompletableFuture<Reply> result = new GuardedFuture<>(this::requireMayBlock);
         send(request, result::complete);
         return result;
     }
@@ -221,7 +221,7 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private <R extends Reply, T> CompletableFuture<T> ask(Request request, Class<R> type, Function<R, T> value) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> result = new GuardedFuture<>(this::requireMayBlock);
         send(request, reply -> {
             if (reply instanceof Reply.Failure failure) {
                 result.completeExceptionally(HawserException.of(failure));
@@ -232,11 +232,15 @@ public final class HawserClient implements AutoCloseable {
         return result;
     }
 
-    private <T> T await(Supplier<CompletableFuture<T>> start, ErrorCode ifInterrupted) {
+    private void requireMayBlock() {
         if (lanes.onLaneThread()) {
             throw new IllegalStateException("a blocking call on the client's own thread would never be answered;"
                     + " use the Async form, or move the callback to an executor");
         }
+    }
+
+    private <T> T await(Supplier<CompletableFuture<T>> start, ErrorCode ifInterrupted) {
+        requireMayBlock();
         try {
             return start.get().get();
         } catch (InterruptedException e) {

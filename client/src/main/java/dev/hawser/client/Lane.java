@@ -1,8 +1,9 @@
 package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
-import io.netty.channel.EventLoop;
+import dev.hawser.api.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +24,12 @@ final class Lane {
     private static final System.Logger LOG = System.getLogger(Lane.class.getName());
     private static final int TICK_MILLIS = 25;
     private static final int WAKE_MILLIS = 5;
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS);
     /** Reading replies must get its turn however fast calls are submitted. */
     private static final int CALLS_A_TURN = 1024;
 
+    final Io io;
     private final Shared shared;
-    private final EventLoop loop;
     private final Router router;
     private final Queue<Call> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -38,14 +41,14 @@ final class Lane {
     private boolean ticking;
     private boolean waking;
 
-    Lane(Shared shared, EventLoop loop) {
+    Lane(Shared shared, Io io) {
         this.shared = shared;
-        this.loop = loop;
-        router = new Router(this, shared, loop);
+        this.io = io;
+        router = new Router(this, shared);
     }
 
-    boolean inLoop() {
-        return loop.inEventLoop();
+    long now() {
+        return io.nanos();
     }
 
     /** Any thread. */
@@ -55,7 +58,7 @@ final class Lane {
             refuseInbox();
         } else if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
             try {
-                loop.execute(drain);
+                io.execute(drain);
             } catch (RejectedExecutionException closing) {
                 refuseInbox();
             }
@@ -70,10 +73,34 @@ final class Lane {
             while (newest != null) {
                 finish(newest, CLOSED);
             }
-        }, loop);
+        }, io);
+    }
+
+    /** Asks one node once, with no lease. The reply never comes before this returns. */
+    void probe(Link link, Request request, Consumer<Reply> onReply) {
+        if (closed) {
+            return;
+        }
+        Call call = new Call(request, 0, 0, false, now(), PROBE_NANOS, onReply);
+        call.probe = true;
+        track(call);
+        if (link.usable()) {
+            link.send(call);
+        } else {
+            io.execute(() -> finish(call, link.setback()));
+        }
     }
 
     void begin(Call call) {
+        track(call);
+        if (closed) {
+            finish(call, CLOSED);
+        } else {
+            router.dispatch(call);
+        }
+    }
+
+    private void track(Call call) {
         call.id = ++nextId;
         call.older = newest;
         if (newest != null) {
@@ -82,12 +109,7 @@ final class Lane {
         newest = call;
         if (!ticking) {
             ticking = true;
-            loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        }
-        if (closed) {
-            finish(call, CLOSED);
-        } else {
-            router.dispatch(call);
+            io.schedule(this::tick, TICK_MILLIS);
         }
     }
 
@@ -113,7 +135,7 @@ final class Lane {
     void wakeSoon() {
         if (!waking) {
             waking = true;
-            loop.schedule(this::wake, WAKE_MILLIS, TimeUnit.MILLISECONDS);
+            io.schedule(this::wake, WAKE_MILLIS);
         }
     }
 
@@ -121,7 +143,7 @@ final class Lane {
         shared.heldBytes().addAndGet(-call.bytes);
         try {
             call.onReply.accept(reply);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOG.log(System.Logger.Level.WARNING, "a reply's callback threw", e);
         }
     }
@@ -139,13 +161,13 @@ final class Lane {
             begin(call);
         }
         if (!inbox.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            loop.schedule(drain, 0, TimeUnit.NANOSECONDS);
+            io.schedule(drain, 0);
         }
     }
 
     private void wake() {
         waking = false;
-        long now = System.nanoTime();
+        long now = now();
         boolean watching = router.hedges.wake(now);
         if (router.retries.wake(now) || watching) {
             wakeSoon();
@@ -157,14 +179,14 @@ final class Lane {
         if (!ticking) {
             return;
         }
-        loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        router.topology.tick(TICK_MILLIS);
+        io.schedule(this::tick, TICK_MILLIS);
+        router.tick(TICK_MILLIS);
         if (++ticks % 2 == 0) {
             List<Call> calls = new ArrayList<>();
             for (Call call = newest; call != null; call = call.older) {
                 calls.add(call);
             }
-            long now = System.nanoTime();
+            long now = now();
             for (int i = calls.size() - 1; i >= 0; i--) {
                 router.review(calls.get(i), now);
             }

@@ -3,27 +3,30 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.transport.Sockets;
-import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A client's threads, behind the door that checks requests and bounds their memory. */
 final class Lanes {
+    private static final System.Logger LOG = System.getLogger(Lanes.class.getName());
+    /** A callback that never returns must not keep an application from ending. */
+    private static final int CLOSE_SECONDS = 10;
+
     private final Shared shared;
-    private final EventLoopGroup loops;
     private final List<Lane> lanes;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Reply.Failure full;
 
-    Lanes(Shared shared) {
+    Lanes(Shared shared, Supplier<Io> threads) {
         this.shared = shared;
-        loops = Sockets.loops("hawser-client", shared.options().threads());
-        lanes = Stream.generate(() -> new Lane(shared, loops.next())).limit(shared.options().threads()).toList();
+        lanes = Stream.generate(() -> new Lane(shared, threads.get())).limit(shared.options().threads()).toList();
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
                 + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
     }
@@ -44,7 +47,14 @@ final class Lanes {
             onReply.accept(full);
             return;
         }
-        laneFor(request).submit(new Call(request, pinned, bytes, timeoutNanos, onReply));
+        Lane lane = laneFor(request);
+        lane.submit(new Call(request, pinned, bytes, needsLease(request), lane.now(), timeoutNanos, onReply));
+    }
+
+    /** A node that has only a retired key can get no lease, and is given a new key by named operations alone. */
+    private boolean needsLease(Request request) {
+        return !(request instanceof Request.Call call
+                && (call.isForRecovery() || (shared.options().retiredKeysAccepted() && call.isForEnrolling())));
     }
 
     /** A stream keeps to one lane, so that its appends leave in the order in which they were made. */
@@ -61,17 +71,24 @@ final class Lanes {
     }
 
     boolean onLaneThread() {
-        return lanes.stream().anyMatch(Lane::inLoop);
+        return lanes.stream().anyMatch(lane -> lane.io.isOwnThread());
     }
 
     void close() {
-        if (closed.compareAndSet(false, true)) {
-            CompletableFuture<?> ended = CompletableFuture
-                    .allOf(lanes.stream().map(Lane::close).toArray(CompletableFuture<?>[]::new))
-                    .thenRun(() -> loops.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        if (!closed.compareAndSet(false, true)) {
+            return;
+        }
+        CompletableFuture<?> ended = CompletableFuture.allOf(lanes.stream()
+                .map(lane -> lane.close().thenCompose(done -> lane.io.shutDown()))
+                .toArray(CompletableFuture<?>[]::new));
+        try {
             if (!onLaneThread()) {
-                ended.join();
+                ended.get(CLOSE_SECONDS, TimeUnit.SECONDS);
             }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.log(System.Logger.Level.WARNING, "the client's threads have not ended; a callback may be blocking", e);
         }
     }
 }

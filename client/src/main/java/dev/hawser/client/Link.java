@@ -3,6 +3,7 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
 import io.netty.handler.codec.TooLongFrameException;
@@ -11,8 +12,8 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class Link implements NodeConnection.Listener {
     /** Told what became of calls. */
     interface Observer {
-        void replied(Link link, Call call, Reply reply);
+        /** Whether the node may be sent the call. If not, the observer has taken the call back. */
+        boolean maySend(Link link, Identity node, Call call);
+
+        void replied(Link link, Identity node, Call call, Reply reply);
 
         /** The call was sent, and no answer will come. */
         void lost(Link link, Call call);
@@ -36,7 +40,7 @@ final class Link implements NodeConnection.Listener {
     }
 
     interface Dialler {
-        CompletableFuture<NodeConnection> dial(Link link);
+        CompletableFuture<Io.Connection> dial(Link link);
     }
 
     static final int GIVE_UP_MILLIS = 5000;
@@ -52,17 +56,17 @@ final class Link implements NodeConnection.Listener {
     private final Dialler dialler;
     private final Passes passes;
     private final Observer observer;
-    private final Executor loop;
+    private final Io io;
     private final List<Call> awaitingConnection = new ArrayList<>();
     private LongObjectHashMap<Call> unanswered = new LongObjectHashMap<>();
     private int node;
-    private @Nullable CompletableFuture<NodeConnection> dialling;
-    private @Nullable NodeConnection connection;
+    private @Nullable CompletableFuture<Io.Connection> dialling;
+    private Io.@Nullable Connection connection;
     /** What is wrong with the node, or null if it is thought healthy. */
     private @Nullable String trouble;
     private boolean everFailed;
     private long failedAt;
-    private long redialAt = System.nanoTime();
+    private long redialAt;
     private long heardAt;
     private int quietMillis;
     private int unansweredReads;
@@ -71,13 +75,14 @@ final class Link implements NodeConnection.Listener {
     private long overdueAt;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
-    Link(int node, String address, Dialler dialler, Passes passes, Observer observer, Executor loop) {
+    Link(int node, String address, Dialler dialler, Passes passes, Observer observer, Io io) {
         this.node = node;
         this.address = address;
         this.dialler = dialler;
         this.passes = passes;
         this.observer = observer;
-        this.loop = loop;
+        this.io = io;
+        redialAt = io.nanos();
     }
 
     int node() {
@@ -88,11 +93,15 @@ final class Link implements NodeConnection.Listener {
         return connection != null && trouble == null;
     }
 
+    boolean inTrouble() {
+        return trouble != null;
+    }
+
     /** Whether calls should go here. Asking about a failed node is what makes the link probe it again. */
     boolean usable() {
         if (trouble != null && connection != null) {
             heard(connection);
-        } else if (trouble != null && System.nanoTime() - redialAt >= 0) {
+        } else if (trouble != null && io.nanos() - redialAt >= 0) {
             dial();
         }
         return trouble == null;
@@ -113,7 +122,7 @@ final class Link implements NodeConnection.Listener {
     }
 
     void send(Call call) {
-        NodeConnection open = connection;
+        Io.Connection open = connection;
         if (open == null || !open.isOpen()) {
             awaitingConnection.add(call);
             if (open == null) {
@@ -121,14 +130,17 @@ final class Link implements NodeConnection.Listener {
             }
             return;
         }
+        if (!observer.maySend(this, open.node(), call)) {
+            return;
+        }
         call.active = this;
         call.lastNode = node;
-        call.sentAt = System.nanoTime();
+        call.sentAt = io.nanos();
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
-            open.send(call.id, call.request, passes.toShow(call.request.key(), open.node()));
+            open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
         }
     }
 
@@ -145,17 +157,17 @@ final class Link implements NodeConnection.Listener {
     /** Once another node has answered the read, this one would look idle again, however far behind it is. */
     void readWasOverdue(Call call) {
         overdueRead = call.id;
-        overdueAt = System.nanoTime();
+        overdueAt = io.nanos();
     }
 
     /** How poor a choice the node is for a read; 0 is best. */
     int readBacklog() {
-        return overdueRead != 0 && System.nanoTime() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
+        return overdueRead != 0 && io.nanos() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
     }
 
     /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
     void tick(int millis) {
-        NodeConnection open = connection;
+        Io.Connection open = connection;
         if (open == null ? dialling == null : (heard(open) || (unanswered.isEmpty() && trouble == null))) {
             quietMillis = 0;
             return;
@@ -195,7 +207,7 @@ final class Link implements NodeConnection.Listener {
         }
         Call call = take(id);
         if (call != null) {
-            observer.replied(this, call, reply);
+            observer.replied(this, Objects.requireNonNull(connection).node(), call, reply);
         }
     }
 
@@ -212,7 +224,7 @@ final class Link implements NodeConnection.Listener {
         rerouteAwaiting();
     }
 
-    private boolean heard(NodeConnection open) {
+    private boolean heard(Io.Connection open) {
         if (open.heardNanos() == heardAt || !open.isOpen()) {
             return false;
         }
@@ -231,19 +243,19 @@ final class Link implements NodeConnection.Listener {
                 if (failure == null) {
                     opened(opened);
                 } else {
-                    loop.execute(() -> failed(failure));
+                    io.execute(() -> failed(failure));
                 }
             });
         }
     }
 
-    private void opened(NodeConnection opened) {
+    private void opened(Io.Connection opened) {
         dialling = null;
         connection = opened;
         node = opened.node().node();
         trouble = null;
         quietMillis = 0;
-        redialAt = System.nanoTime() + REDIAL_NANOS;
+        redialAt = io.nanos() + REDIAL_NANOS;
         List<Call> calls = takeAwaiting();
         calls.stream().filter(call -> !call.done).forEach(this::send);
     }
@@ -252,7 +264,7 @@ final class Link implements NodeConnection.Listener {
         dialling = null;
         trouble = "cannot be reached: " + describe(failure);
         everFailed = true;
-        failedAt = System.nanoTime();
+        failedAt = io.nanos();
         redialAt = failedAt + (Refusal.of(failure) == null ? REDIAL_NANOS : REDIAL_REFUSED_NANOS);
         rerouteAwaiting();
     }

@@ -19,35 +19,38 @@ final class Retries {
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final class Search {
-        final long startedAt = System.nanoTime();
+        final long startedAt;
         final ArrayDeque<Call> waiting = new ArrayDeque<>();
         Call scout;
 
-        Search(Call scout) {
+        Search(Call scout, long now) {
+            startedAt = now;
             this.scout = scout;
         }
     }
 
     private final PriorityQueue<Call> paused = new PriorityQueue<>((a, b) -> Long.signum(a.wakeAt - b.wakeAt));
     private final Map<Integer, Search> searches = new HashMap<>();
+    private final Io io;
     private final Consumer<Call> dispatch;
     private final Runnable needsTimer;
 
-    Retries(Consumer<Call> dispatch, Runnable needsTimer) {
+    Retries(Io io, Consumer<Call> dispatch, Runnable needsTimer) {
+        this.io = io;
         this.dispatch = dispatch;
         this.needsTimer = needsTimer;
     }
 
     /** Pauses a call for longer the older it is. */
     void pause(Call call) {
-        pause(call, Math.min((System.nanoTime() - call.startedAt) / 4, LONGEST_NANOS));
+        pause(call, Math.min((io.nanos() - call.startedAt) / 4, LONGEST_NANOS));
     }
 
     /** Pauses an append whose shard's leader is not to be found. */
     void search(Call call) {
-        Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call));
+        Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call, io.nanos()));
         if (!holdBack(call)) {
-            pause(call, Math.min((System.nanoTime() - search.startedAt) / 8, LONGEST_SEARCH_NANOS));
+            pause(call, Math.min((io.nanos() - search.startedAt) / 8, LONGEST_SEARCH_NANOS));
         }
     }
 
@@ -106,7 +109,7 @@ final class Retries {
     }
 
     private void pause(Call call, long nanos) {
-        call.wakeAt = System.nanoTime() + Math.max(nanos, SHORTEST_NANOS);
+        call.wakeAt = io.nanos() + Math.max(nanos, SHORTEST_NANOS);
         paused.add(call);
         needsTimer.run();
     }

@@ -3,7 +3,10 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import io.netty.channel.EventLoop;
+import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.transport.Identity;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Decides, after each thing that happens to a call, whether it ends, moves on at once or waits. */
@@ -15,26 +18,40 @@ final class Router implements Link.Observer {
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    final Topology topology;
     final Retries retries;
     final Hedges hedges;
     private final Lane lane;
-    private final Locations locations;
+    private final Topology topology;
+    private final RoutesFetcher fetcher;
     private final Lookups lookups;
+    private final LeaseQueue leaseQueue;
+    private final Leases leases;
 
-    Router(Lane lane, Shared shared, EventLoop loop) {
+    Router(Lane lane, Shared shared) {
         this.lane = lane;
-        locations = shared.locations();
-        topology = new Topology(shared, loop, this);
-        retries = new Retries(this::dispatch, lane::wakeSoon);
+        topology = new Topology(shared, lane.io, this);
+        retries = new Retries(lane.io, this::dispatch, lane::wakeSoon);
         hedges = new Hedges(this::overdue, lane::wakeSoon);
-        lookups = new Lookups(lane, shared, topology, this::dispatch);
+        fetcher = new RoutesFetcher(lane, shared, topology, this::dispatch);
+        lookups = new Lookups(lane, shared.locations(), topology, this::dispatch);
+        leaseQueue = new LeaseQueue(lane, topology, fetcher);
+        leases = leaseQueue.leases();
+    }
+
+    void tick(int millis) {
+        topology.tick(millis);
+        fetcher.tick();
+        leaseQueue.tick();
     }
 
     void dispatch(Call call) {
         // A call that is out of time stays unsent, so that it fails for certain instead of as unknown.
-        if (call.done || expire(call, System.nanoTime()) || !lookups.prepare(call) || retries.holdBack(call)) {
+        if (call.done || expire(call, lane.now()) || !fetcher.ready(call) || !lookups.prepare(call)
+                || retries.holdBack(call)) {
             return;
+        }
+        if (call.shard != Call.NO_SHARD) {
+            leases.renew(call.shard);
         }
         Link link = call.pinned != 0 ? topology.link(call.pinned) : topology.choose(call);
         if (link == null) {
@@ -48,10 +65,69 @@ final class Router implements Link.Observer {
         }
     }
 
+    @Override
+    public boolean maySend(Link link, Identity node, Call call) {
+        if (!call.needsLease) {
+            return true;
+        }
+        int witnesses = witnessesFor(call, node);
+        Leases.Verdict verdict = leases.judge(witnesses, node, true);
+        Reply.Failure refusal = call.pinned == 0 ? null : leases.refusalSince(call.pinned, call.startedAt);
+        if (verdict == Leases.Verdict.HELD) {
+            return true;
+        } else if (verdict != Leases.Verdict.PENDING) {
+            distrust(link, call, verdict);
+        } else if (refusal != null && call.leaseTries > 0) {
+            lane.finish(call, refusal);
+        } else {
+            call.lastNode = call.shard == Call.NO_SHARD && call.leaseTries > 0 ? node.node() : call.lastNode;
+            leaseQueue.hold(witnesses, node, call, () -> dispatch(call));
+        }
+        return false;
+    }
+
+    /** The shard whose members must confirm a node. If the call concerns none, any of several will do. */
+    private int witnessesFor(Call call, Identity node) {
+        if (call.shard != Call.NO_SHARD) {
+            return call.shard;
+        }
+        List<Integer> shards = topology.witnessShards(node.node());
+        int shard = shards.stream().filter(each -> leases.judge(each, node, false) == Leases.Verdict.HELD).findFirst()
+                .orElse(shards.get(call.leaseTries % shards.size()));
+        leases.renew(shard);
+        return shard;
+    }
+
+    private void distrust(Link link, Call call, Leases.Verdict verdict) {
+        if (verdict == Leases.Verdict.RETIRED_KEY) {
+            // After a rotation the node shows its new key on the next connection.
+            link.close("shows a retired key");
+            call.setback = link.setback();
+        } else {
+            call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    link + " is not a member of "
+                            + (call.shard == Call.NO_SHARD ? "the cluster" : "shard " + call.shard));
+        }
+        call.leaseTries++;
+        if (call.pinned == 0) {
+            tryNext(call, call.shard == Call.NO_SHARD ? topology.any(call) : topology.anySuccessor(call));
+            holdOff(call);
+        } else {
+            failOnceRoutesAreFresh(call);
+        }
+    }
+
     /** Ends the call if it is out of time, and otherwise looks elsewhere if its node is taking too long. */
     void review(Call call, long now) {
         Link link = call.active;
-        if (!call.done && !expire(call, now) && link != null && now - call.sentAt > PATIENCE_NANOS + call.holdNanos()) {
+        if (call.done || expire(call, now) || link == null || call.probe) {
+            return;
+        }
+        if (call.shard != Call.NO_SHARD) {
+            // The answer to a long poll needs a lease as well.
+            leases.renew(call.shard);
+        }
+        if (now - call.sentAt > PATIENCE_NANOS + call.holdNanos()) {
             overdue(link, call);
         }
     }
@@ -69,19 +145,23 @@ final class Router implements Link.Observer {
     }
 
     private void nowhereToGo(Call call) {
-        if (call.pinned != 0) {
-            call.setback = Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no node " + call.pinned);
-            if (System.nanoTime() - call.startedAt > UNKNOWN_NODE_NANOS) {
-                lane.finish(call, call.setback);
-                return;
-            }
-        } else if (topology.unreachableSince(call.startedAt)) {
-            lane.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
-                    "no seed node answers; check that the cluster is running and that the profile is its own"
-                            + (call.setback == null ? "" : ". Last, " + call.setback.message())));
+        if (call.pinned == 0) {
+            holdOff(call);
             return;
         }
-        holdOff(call);
+        call.setback = Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no node " + call.pinned);
+        if (!call.needsLease) {
+            fetcher.askForAddresses();
+        }
+        failOnceRoutesAreFresh(call);
+    }
+
+    private void failOnceRoutesAreFresh(Call call) {
+        if (lane.now() - call.startedAt > UNKNOWN_NODE_NANOS) {
+            lane.finish(call, Objects.requireNonNull(call.setback));
+        } else {
+            holdOff(call);
+        }
     }
 
     private void holdOff(Call call) {
@@ -90,43 +170,60 @@ final class Router implements Link.Observer {
         } else {
             retries.pause(call);
         }
-        lookups.stuck(call);
+        fetcher.stuck();
     }
 
     @Override
-    public void replied(Link link, Call call, Reply reply) {
-        if (reply instanceof Reply.Failure failure) {
-            refused(link, call, failure);
-            return;
-        }
-        if (!call.fits(reply)) {
-            refused(link, call, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, link + " sent the wrong kind of reply"));
-            return;
-        }
-        call.attemptEnded(link, true);
-        hedges.answered(call, System.nanoTime());
-        if (reply instanceof Reply.Routes routes) {
-            topology.hear(link.node(), routes);
-            if (!topology.trusted()) {
-                askAnotherWitness(link, call);
+    public void replied(Link link, Identity node, Call call, Reply reply) {
+        if (call.needsLease) {
+            int witnesses = witnessesFor(call, node);
+            Leases.Verdict verdict = leases.judge(witnesses, node, false);
+            if (verdict == Leases.Verdict.PENDING) {
+                // Retirement is for good, so a node that is confirmed later was also a member when it answered.
+                leaseQueue.hold(witnesses, node, call, () -> replied(link, node, call, reply));
+                return;
+            } else if (verdict != Leases.Verdict.HELD) {
+                lost(link, call);
                 return;
             }
-        } else if (reply instanceof Reply.Located located && call.request instanceof Request.Locate locate) {
-            locations.put(new Locations.Name(locate.key(), locate.tenant()), located.shards());
-        } else if (call.isAppend() && call.pinned == 0) {
-            topology.leads(call.shard, link.node());
         }
-        answer(call, reply);
+        if (reply instanceof Reply.Failure failure) {
+            refused(link, call, failure);
+        } else if (!call.fits(reply)) {
+            refused(link, call, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, link + " sent the wrong kind of reply"));
+        } else if (reply instanceof Reply.Located located && !lookups.accept(call, located)) {
+            unproven(link, call);
+        } else {
+            served(link, call, reply);
+        }
     }
 
-    private void askAnotherWitness(Link link, Call call) {
-        call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, "no second node confirms the routes of " + link
-                + ", which may have been removed; check that the cluster is running, and the profile's seeds");
-        call.hint = Call.ANOTHER_WITNESS;
-        if (call.attempts < QUICK_ATTEMPTS) {
-            dispatch(call);
+    private void served(Link link, Call call, Reply reply) {
+        call.attemptEnded(link, true);
+        hedges.answered(call, lane.now());
+        if (call.isAppend() && call.pinned == 0) {
+            topology.leads(call.shard, link.node());
+        }
+        if (call.request instanceof Request.Routes && !call.probe) {
+            fetcher.take(link, reply);
+            answer(call, topology.proven().routes);
         } else {
-            retries.pause(call);
+            answer(call, reply);
+        }
+    }
+
+    /** The tenant is newer than this client's head, the node is behind, or it lies. */
+    private void unproven(Link link, Call call) {
+        if (call.attemptEnded(link, false)) {
+            call.setback = Reply.Failure.of(ErrorCode.BEHIND, link + " does not prove where the tenant lives");
+            DirectoryHead asked = call.head;
+            fetcher.fetch(link, () -> {
+                if (topology.proven().head.equals(asked)) {
+                    retries.pause(call);
+                } else {
+                    dispatch(call);
+                }
+            });
         }
     }
 
@@ -136,11 +233,11 @@ final class Router implements Link.Observer {
             return;
         }
         boolean worthRetrying = switch (failure.code()) {
-            case MISROUTED, UNAVAILABLE, BEHIND, DISK_FULL -> true;
+            case MISROUTED, UNAVAILABLE, BEHIND -> true;
             case OUTCOME_UNKNOWN -> call.repeatable();
-            default -> false;
+            default -> needsSecondOpinion(link, call);
         };
-        if (!worthRetrying || call.pinned != 0) {
+        if (!worthRetrying || call.pinned != 0 || call.probe) {
             answer(call, failure);
             return;
         }
@@ -148,8 +245,9 @@ final class Router implements Link.Observer {
         if (failure.code() != ErrorCode.MISROUTED || call.setback == null) {
             call.setback = failure;
         }
-        if (failure.code() == ErrorCode.MISROUTED && failure.version() > topology.version()) {
-            lookups.routesAreStale(call, link.node());
+        int hint = topology.isProven() && topology.seats(call, failure.tryNode()) ? failure.tryNode() : 0;
+        if (failure.code() == ErrorCode.MISROUTED && topology.isProven() && (hint == 0 || call.hops > 0)) {
+            fetcher.mayBeStale(link);
         }
         if (call.isAppend() && failure.code() == ErrorCode.BEHIND && failure.tryNode() == 0) {
             // The leader has yet to hear of this tenant or key, which must not hold up the shard's other tenants.
@@ -158,7 +256,16 @@ final class Router implements Link.Observer {
             retries.pause(call);
             return;
         }
-        moveOn(call, link.node(), failure.tryNode());
+        moveOn(call, link.node(), hint);
+    }
+
+    /** A lookup goes to any node, and one outside the tenant's shards must not be able to turn the tenant away. */
+    private boolean needsSecondOpinion(Link link, Call call) {
+        if (!(call.request instanceof Request.Locate) || topology.candidates(call).size() < 2) {
+            return false;
+        }
+        call.refusedBy = call.refusedBy == 0 ? link.node() : call.refusedBy;
+        return call.refusedBy == link.node();
     }
 
     private void moveOn(Call call, int from, int hint) {
@@ -171,17 +278,22 @@ final class Router implements Link.Observer {
         } else {
             // A hint that names a failed leader means that an election is due, and no other member knows better yet.
             atOnce = call.attempts < QUICK_ATTEMPTS && (hint == 0 || !call.isAppend());
-            next = topology.after(call, from);
+            // With no hint, a call that any node can serve goes to one that is connected.
+            next = call.shard == Call.NO_SHARD ? 0 : topology.after(call, from);
         }
-        if (call.isAppend()) {
-            topology.leads(call.shard, next);
-        } else {
-            call.hint = next;
-        }
+        tryNext(call, next);
         if (atOnce) {
             dispatch(call);
         } else {
             holdOff(call);
+        }
+    }
+
+    private void tryNext(Call call, int node) {
+        if (call.isAppend()) {
+            topology.leads(call.shard, node);
+        } else {
+            call.hint = node;
         }
     }
 
@@ -196,7 +308,7 @@ final class Router implements Link.Observer {
             return;
         }
         call.setback = link.setback();
-        if (!call.repeatable()) {
+        if (!call.repeatable() || call.probe) {
             lane.finish(call, call.setback);
         } else if (call.pinned != 0) {
             retries.pause(call);
@@ -207,7 +319,7 @@ final class Router implements Link.Observer {
 
     @Override
     public void overdue(Link link, Call call) {
-        if (link.equals(call.active) && call.pinned == 0 && call.repeatable()) {
+        if (link.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()) {
             call.abandonActive();
             if (call.request instanceof Request.Read) {
                 link.readWasOverdue(call);
@@ -224,7 +336,7 @@ final class Router implements Link.Observer {
     @Override
     public void unsent(Link link, Call call) {
         call.setback = link.setback();
-        if (call.pinned != 0 && link.failedSince(call.startedAt)) {
+        if (call.probe || (call.pinned != 0 && link.failedSince(call.startedAt))) {
             lane.finish(call, call.setback);
         } else {
             dispatch(call);

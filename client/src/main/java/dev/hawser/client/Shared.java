@@ -1,14 +1,21 @@
 package dev.hawser.client;
 
-import io.netty.handler.ssl.SslContext;
+import dev.hawser.api.Retirements;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all of a client's lanes have in common.
  *
- * @param wary whether no key is shown until two nodes have given the same routes, since a seed may have been retired
+ * @param retirements those that the profile knows of
+ * @param proven the latest routes that any lane has had proved to it; empty before the first
  */
-record Shared(String cluster, List<String> seeds, boolean wary, Supplier<SslContext> tls, ClientOptions options,
-        Locations locations, Passes passes, AtomicLong heldBytes) {}
+record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
+        AtomicReference<@Nullable ProvenRoutes> proven, Locations locations, Passes passes, AtomicLong heldBytes) {
+    Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options) {
+        this(cluster, seeds, retirements, options, new AtomicReference<>(), new Locations(), new Passes(),
+                new AtomicLong());
+    }
+}

@@ -3,63 +3,75 @@ package dev.hawser.client;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.transport.NodeConnection;
-import io.netty.channel.EventLoop;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What one lane believes about the cluster, all of it hints, and so which node a call should try next. */
+/** One lane's links to the nodes of the proven routes, and which of them a call should try next. */
 final class Topology {
-    /** Requests for a second opinion, after which the seeds that the first routes retire are asked too. */
-    private static final int TRIES_TO_CONFIRM = 3;
+    private static final int MAX_SEEDS_ASKED = 8;
+    /** Of a node's shards, how many with different members may be asked about it besides the directory. */
+    private static final int MAX_WITNESS_SHARDS = 3;
+    private static final int QUICK_ATTEMPTS = 3;
 
-    final Witnesses witnesses = new Witnesses();
-    /** Ranks the nodes, differently for each client. */
-    private final int taste = ThreadLocalRandom.current().nextInt() | 1;
     private final Shared shared;
-    private final EventLoop loop;
+    private final Io io;
     private final Link.Observer observer;
+    /** Ranks the nodes, differently for each client. */
+    private final int taste;
     private final List<Link> seeds = new ArrayList<>();
+    /** The members, and nodes that are newer than the routes, which only an operator's recovery calls may use. */
     private IntObjectHashMap<Link> links = new IntObjectHashMap<>();
-    private final IntObjectHashMap<Long> keyFloors = new IntObjectHashMap<>();
     /** Every link that can have a connection, those to nodes that have left included until they have closed. */
     private final Set<Link> dialled = new LinkedHashSet<>();
+    private final Map<Integer, List<Integer>> witnessShards = new HashMap<>();
+    private @Nullable ProvenRoutes proven;
+    private Reply.@Nullable Routes hints;
     private List<Integer> nodes = List.of();
-    private List<List<Integer>> members = List.of();
     private int[] leaders = new int[0];
-    private long version = -1;
-    private int opinionsSought;
 
-    Topology(Shared shared, EventLoop loop, Link.Observer observer) {
+    Topology(Shared shared, Io io, Link.Observer observer) {
         this.shared = shared;
-        this.loop = loop;
+        this.io = io;
         this.observer = observer;
+        taste = io.random().nextInt() | 1;
         shared.seeds().forEach(address -> seeds.add(newLink(0, address)));
-        Collections.shuffle(seeds);
     }
 
-    /** The version of the routes in use, or -1 before the first. */
-    long version() {
-        return version;
+    boolean isProven() {
+        return proven != null;
     }
 
-    /** Whether the routes are known well enough to show a key to the nodes that they name. */
-    boolean trusted() {
-        boolean loneNode = seeds.size() == 1 && nodes.size() == 1;
-        return version >= 0 && (!shared.wary() || witnesses.confirmed() || loneNode);
+    ProvenRoutes proven() {
+        return Objects.requireNonNull(proven);
     }
 
-    int shardCount() {
-        return members.size();
+    ClusterMap map() {
+        return proven().map;
+    }
+
+    /** Whether the proven routes name the node, and have not removed it. */
+    boolean isMember(int node) {
+        return proven != null && node >= 1 && node <= map().nodes().size() && links.containsKey(node);
+    }
+
+    boolean seats(Call call, int node) {
+        return call.shard == Call.NO_SHARD ? isMember(node) : map().seating(call.shard).seats(node);
     }
 
     @Nullable
@@ -72,40 +84,58 @@ final class Topology {
         return link != null && link.usable();
     }
 
-    /** Takes a node's word for the routes. */
-    void hear(int node, Reply.Routes told) {
-        Reply.Routes believed = witnesses.hear(node, told);
-        if (believed != null) {
-            use(believed);
+    boolean isHealthy(int node) {
+        Link link = links.get(node);
+        return link != null && !link.inTrouble();
+    }
+
+    /** Takes the latest proven routes, and whatever the application's own source of routes says now. */
+    void follow(@Nullable ProvenRoutes latest) {
+        Supplier<Reply.Routes> source = shared.options().routes();
+        Reply.Routes hinted = source == null ? null : source.get();
+        boolean newHints = hinted != null && (hints == null || hinted.version() > hints.version());
+        boolean newMap = latest != null && (proven == null || latest.map.version() != map().version());
+        hints = newHints ? hinted : hints;
+        proven = latest;
+        if (newMap || newHints) {
+            relink();
         }
     }
 
-    /** Takes routes from this process's own copy of the directory. */
-    void learn(Reply.Routes routes) {
-        if (routes.version() > version) {
-            use(routes);
-        }
-    }
-
-    private void use(Reply.Routes routes) {
-        version = routes.version();
-        members = routes.shards();
-        leaders = Arrays.copyOf(leaders, members.size());
+    private void relink() {
         IntObjectHashMap<Link> before = links;
         links = new IntObjectHashMap<>();
-        before.keySet().forEach(node -> keyFloors.put(node, (Long) KeyRank.NONE_VALID));
-        for (Reply.NodeRoute route : routes.nodes()) {
-            keyFloors.put(route.id(), (Long) route.keyFloor());
-            if (route.isMember()) {
+        List<Reply.NodeRoute> named = proven == null ? List.of() : map().nodes();
+        for (Reply.NodeRoute route : named) {
+            if (keyFloor(route.id()) < KeyRank.NONE_VALID) {
                 links.put(route.id(), linkFor(route, before.get(route.id())));
             }
         }
         nodes = links.keySet().stream().sorted().toList();
+        before.forEach((node, link) -> {
+            if (node > named.size() && keyFloor(node) < KeyRank.NONE_VALID) {
+                links.put(node, link);
+            }
+        });
+        addUnproven(hints == null ? List.of() : hints.nodes());
+        leaders = Arrays.copyOf(leaders, proven == null ? 0 : map().shardCount());
+        witnessShards.clear();
         for (Link link : List.copyOf(dialled)) {
             link.closeIfBelow(keyFloor(link.node()));
             if (!link.equals(links.get(link.node())) && !seeds.contains(link)) {
                 link.close("has left that address");
                 dialled.remove(link);
+            }
+        }
+    }
+
+    /** Notes where nodes that the routes do not name are said to be. A certificate still shows who answers there. */
+    void addUnproven(List<Reply.NodeRoute> said) {
+        int named = proven == null ? 0 : map().nodes().size();
+        for (Reply.NodeRoute route : said) {
+            if (route.id() > named && route.isMember() && keyFloor(route.id()) < KeyRank.NONE_VALID
+                    && !links.containsKey(route.id())) {
+                links.put(route.id(), linkFor(route, null));
             }
         }
     }
@@ -117,6 +147,31 @@ final class Topology {
         // Keeping the seed's connection spares a short-lived client a second handshake.
         return seeds.stream().filter(seed -> seed.node() == route.id() && seed.address.equals(route.address()))
                 .findFirst().orElseGet(() -> newLink(route.id(), route.address()));
+    }
+
+    /** Whom to ask for the first routes: the profile's seeds or, without any, nodes that the application names. */
+    List<Link> seeds() {
+        List<Link> all = new ArrayList<>(seeds.isEmpty() ? links.values() : seeds);
+        while (all.size() > MAX_SEEDS_ASKED) {
+            all.remove(io.random().nextInt(all.size()));
+        }
+        return all;
+    }
+
+    List<Link> anySeedAndMember() {
+        return Stream.of(seeds, List.copyOf(links.values())).filter(some -> !some.isEmpty())
+                .map(some -> some.get(io.random().nextInt(some.size()))).distinct().toList();
+    }
+
+    /** The shards whose members can confirm a node for a request that concerns no shard. */
+    List<Integer> witnessShards(int node) {
+        return witnessShards.computeIfAbsent(node, key -> {
+            Set<Set<Integer>> sets = new HashSet<>();
+            return IntStream.range(Shards.DIRECTORY, map().shardCount())
+                    .filter(shard -> (shard == Shards.DIRECTORY || map().seating(shard).seats(node))
+                            && sets.add(Set.copyOf(map().seating(shard).generations().get(0))))
+                    .limit(1 + MAX_WITNESS_SHARDS).boxed().toList();
+        });
     }
 
     void leads(int shard, int node) {
@@ -131,17 +186,25 @@ final class Topology {
 
     /** One of a call's candidates at random, or 0 if there are none. */
     int any(Call call) {
-        List<Integer> candidates = candidates(call);
-        return candidates.isEmpty() ? 0 : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        return anyOf(candidates(call));
+    }
+
+    /** One of the members that a call's shard is moving to, or has last moved to. */
+    int anySuccessor(Call call) {
+        List<List<Integer>> generations = map().seating(call.shard).generations();
+        return anyOf(generations.get(generations.size() - 1));
+    }
+
+    private int anyOf(List<Integer> some) {
+        return some.isEmpty() ? 0 : some.get(io.random().nextInt(some.size()));
     }
 
     /** The best node for a call that is not pinned, or null if none is fit; the call's setback then says why. */
     @Nullable
     Link choose(Call call) {
-        Link link = call.hint == Call.ANOTHER_WITNESS
-                ? anotherWitness()
-                : links.get(call.hint != 0 ? call.hint : favourite(call));
+        int wanted = call.hint != 0 ? call.hint : favourite(call);
         call.hint = 0;
+        Link link = wanted != 0 && seats(call, wanted) ? links.get(wanted) : null;
         if (link != null && link.usable()) {
             return link;
         }
@@ -151,7 +214,7 @@ final class Topology {
         int start = call.lastNode != 0
                 ? candidates.indexOf(call.lastNode) + 1
                 : call.isAppend() || count == 0 ? 0 : lessBusyOfTwo(candidates);
-        boolean anyNodeWillDo = call.shard == Call.NO_SHARD && call.lastNode == 0;
+        boolean anyNodeWillDo = call.shard == Call.NO_SHARD && call.attempts + call.leaseTries < QUICK_ATTEMPTS;
         for (int i = anyNodeWillDo ? 0 : count; i < 2 * count; i++) {
             Link next = links.get(candidates.get((start + i) % count).intValue());
             if (next != null) {
@@ -162,12 +225,10 @@ final class Topology {
                 }
             }
         }
-        if (mayAskSeeds(call)) {
-            for (int i = 0; i < seeds.size(); i++) {
-                link = seeds.get((call.attempts + i) % seeds.size());
-                if (link.usable()) {
-                    return link;
-                }
+        for (int i = 0; i < seeds.size() && !call.needsLease; i++) {
+            link = seeds.get((call.attempts + i) % seeds.size());
+            if (link.usable()) {
+                return link;
             }
         }
         if (link != null) {
@@ -176,41 +237,21 @@ final class Topology {
         return null;
     }
 
-    /** Whether the call can go to a node that the routes do not name, or before there are any. */
-    boolean mayAskSeeds(Call call) {
-        return call.pinned == 0 && call.request instanceof Request.Routes && call.request.equals(routesFor(call));
-    }
-
-    /** How to ask for routes on behalf of a call. */
-    Request routesFor(Call call) {
-        return shared.wary() ? Request.Routes.KEYLESS : new Request.Routes(call.request.key());
-    }
-
     /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */
     private int lessBusyOfTwo(List<Integer> candidates) {
         int count = candidates.size();
-        int first = ThreadLocalRandom.current().nextInt(count);
+        int first = io.random().nextInt(count);
         int waiting = readBacklog(candidates.get(first));
         if (waiting == 0 || count == 1) {
             return first;
         }
-        int second = (first + ThreadLocalRandom.current().nextInt(1, count)) % count;
+        int second = (first + io.random().nextInt(1, count)) % count;
         return readBacklog(candidates.get(second)) < waiting ? second : first;
     }
 
     private int readBacklog(int node) {
         Link link = links.get(node);
         return link == null ? 0 : link.readBacklog();
-    }
-
-    /** Only the seeds can show that the first routes were false, since those may name no honest node. */
-    private @Nullable Link anotherWitness() {
-        opinionsSought++;
-        boolean askSeeds = !witnesses.confirmed() && seeds.size() > 1;
-        List<Link> others = new ArrayList<>(askSeeds ? seeds : links.values());
-        Collections.shuffle(others);
-        return others.stream().filter(link -> link.node() != witnesses.last() && link.usable()).findFirst()
-                .orElse(null);
     }
 
     private int favourite(Call call) {
@@ -227,38 +268,34 @@ final class Topology {
                 : 0;
     }
 
-    private List<Integer> candidates(Call call) {
-        return call.shard == Call.NO_SHARD ? nodes : members.get(call.shard);
+    List<Integer> candidates(Call call) {
+        return call.shard == Call.NO_SHARD ? nodes : proven().routes.shards().get(call.shard);
     }
 
-    /** Whether the cluster has never answered, and every seed has failed since {@code time}. */
+    /** Whether the cluster has never proved its routes, and every seed has failed since {@code time}. */
     boolean unreachableSince(long time) {
-        return version < 0 && seeds.stream().allMatch(seed -> seed.failedSince(time));
+        return proven == null && !seeds.isEmpty() && seeds.stream().allMatch(seed -> seed.failedSince(time));
     }
 
     void tick(int millis) {
         List.copyOf(dialled).forEach(link -> link.tick(millis));
     }
 
-    private long keyFloor(int node) {
-        Long floor = keyFloors.get(node);
-        return floor == null || (shared.options().retiredKeysAccepted() && floor < KeyRank.NONE_VALID) ? 0 : floor;
+    /** The highest floor that the profile, a proof or the application gives. */
+    long keyFloor(int node) {
+        long floor = (proven == null ? shared.retirements() : proven.known).keyFloor(node);
+        if (hints != null && node >= 1 && node <= hints.nodes().size() && hints.nodes().get(node - 1).id() == node) {
+            floor = Math.max(floor, hints.nodes().get(node - 1).keyFloor());
+        }
+        return shared.options().retiredKeysAccepted() && floor < KeyRank.NONE_VALID ? 0 : floor;
     }
 
     private Link newLink(int node, String address) {
-        return new Link(node, address, this::dial, shared.passes(), observer, loop);
+        return new Link(node, address, this::dial, shared.passes(), observer, io);
     }
 
-    private CompletableFuture<NodeConnection> dial(Link link) {
+    private CompletableFuture<Io.Connection> dial(Link link) {
         dialled.add(link);
-        boolean floorsInDoubt = !witnesses.confirmed() && opinionsSought > TRIES_TO_CONFIRM
-                && !links.containsValue(link);
-        try {
-            return NodeConnection.open(loop, shared.tls().get(), link.address, link.node(),
-                    floorsInDoubt ? node -> 0 : this::keyFloor,
-                    Link.GIVE_UP_MILLIS, link);
-        } catch (IllegalArgumentException badAddress) {
-            return CompletableFuture.failedFuture(badAddress);
-        }
+        return io.dial(link.address, link.node(), this::keyFloor, link);
     }
 }

@@ -85,7 +85,7 @@ class HawserClientTest extends ClientFixture {
     @Test
     void aLongPollOutlastsTheTimeout() throws InterruptedException {
         HawserClient hurried = hurried();
-        cluster.script = (node, request) -> request instanceof Request.Routes ? null : MockCluster.SILENCE;
+        cluster.script = (node, request) -> request instanceof Request.Keyless ? null : MockCluster.SILENCE;
         CompletableFuture<Reply.FeedPage> poll = hurried.feedAsync("t", null, 0, 0, 10, Duration.ofMinutes(1));
         await(() -> !cluster.got(Request.Feed.class).isEmpty());
         assertFails(ErrorCode.UNAVAILABLE, () -> hurried.locate("t"));
@@ -99,5 +99,32 @@ class HawserClientTest extends ClientFixture {
                 .thenApply(appended -> client.locate("t"));
         cluster.leader = 1;
         assertInstanceOf(IllegalStateException.class, assertThrows(CompletionException.class, nested::join).getCause());
+    }
+
+    @Test
+    void waitingForAFutureInACallbackIsRefusedToo() {
+        cluster.leader = 0;
+        CompletableFuture<Integer> nested = client.appendAsync("t", "s", event("a"))
+                .thenApply(appended -> client.locateAsync("t").thenApply(ShardRange::width).join());
+        cluster.leader = 1;
+        assertInstanceOf(IllegalStateException.class, assertThrows(CompletionException.class, nested::join).getCause());
+    }
+
+    @Test
+    void aCallbackThatThrowsAnErrorCostsNoOtherCall() {
+        client.send(new Request.Locate(MockCluster.KEY, "t"), reply -> {
+            throw new AssertionError("the application's bug");
+        });
+        assertEquals(1, client.append("t", "s", event("a")).version());
+    }
+
+    @Test
+    void itsThreadEndsWithClose() throws InterruptedException {
+        CompletableFuture<Thread> thread = new CompletableFuture<>();
+        client.send(new Request.Locate(MockCluster.KEY, "t"), reply -> thread.complete(Thread.currentThread()));
+        Thread own = thread.join();
+        client.close();
+        own.join();
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.locate("t"));
     }
 }

@@ -16,8 +16,8 @@ class HedgesTest {
     private final Hedges hedges = new Hedges((link, call) -> late.add(call), () -> {});
 
     private Call send(int limit, String token) {
-        Call call = new Call(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, 0, reply -> {});
-        call.active = new Link(1, "", null, null, null, null);
+        Call call = new Call(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, true, 0, 0, reply -> {});
+        call.active = new Link(1, "", null, null, null, new NettyIo(null));
         call.attempts = 1;
         hedges.sent(call);
         return call;

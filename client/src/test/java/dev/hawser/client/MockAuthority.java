@@ -1,5 +1,19 @@
 package dev.hawser.client;
 
+import dev.hawser.api.Reply;
+import dev.hawser.directory.AuthorityKey;
+import dev.hawser.directory.Genesis;
+import dev.hawser.directory.NodeSpec;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.TlsKey;
 import java.io.IOException;
@@ -8,11 +22,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -24,18 +40,41 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** Issues the certificates of a mock cluster. */
+/** Issues the certificates of a mock cluster, and signs for its directory. */
 final class MockAuthority {
-    static final String CLUSTER = "ab".repeat(32);
     private static final X500Name NAME = new X500Name("CN=Test authority");
 
     private final KeyPair keys = newKeys();
     final X509Certificate root = sign(NAME, keys.getPublic(), null);
 
+    private final SigningKey signingKey = SigningKey.generate(new SecureRandom());
+    final Genesis genesis;
+
+    /** The addresses are the nodes' client ports. The directory's members are the first three. */
+    MockAuthority(List<String> addresses) {
+        genesis = Genesis.create(IntStream.range(0, 3)
+                .mapToObj(i -> new NodeSpec(i + 1, "zone", "peer:" + i, addresses.get(i), "http:" + i)).toList(), 1,
+                AuthorityKey.first(signingKey.publicKey(), new byte[0]), new Id128(1, 1));
+    }
+
+    String cluster() {
+        return genesis.cluster().toString();
+    }
+
+    /** A proof of the map, sealed by these nodes with keys of that rank. */
+    Reply prove(DirectoryHead head, ClusterMap map, List<Integer> signers, long rank) {
+        Hash cluster = genesis.cluster();
+        List<Seal> seals = signers.stream().map(node -> new Signer(cluster,
+                Enrolment.issue(cluster, signingKey, node, rank, signingKey.publicKey()), signingKey)
+                .seal(head.digest(cluster))).toList();
+        return new Reply.RoutesProof(new RoutesProof(genesis.encode(), List.of(), List.of(),
+                new HeadCertificate(head, 0, seals), map.encode()).encode());
+    }
+
     TlsKey issue(Identity.Role role, int node, long rank) {
         KeyPair pair = newKeys();
         return new TlsKey(pair.getPrivate(),
-                List.of(sign(new X500Name("CN=" + node), pair.getPublic(), new Identity(CLUSTER, role, node, rank))));
+                List.of(sign(new X500Name("CN=" + node), pair.getPublic(), new Identity(cluster(), role, node, rank))));
     }
 
     private X509Certificate sign(X500Name subject, PublicKey key, Identity identity) {

@@ -8,6 +8,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.protocol.trust.TenantProof;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.Identity;
@@ -44,7 +49,11 @@ final class MockCluster implements AutoCloseable {
 
     record Seen(int node, Request request) {}
 
-    private final MockAuthority authority = new MockAuthority();
+    static final ShardRange SHARDS = new ShardRange(0, 1, 1);
+    /** Above the floors that tests set, short of removal. */
+    private static final long SIGNERS_RANK = 9;
+
+    final MockAuthority authority;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<String, List<Event>> streams = new HashMap<>();
     private final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
@@ -53,6 +62,7 @@ final class MockCluster implements AutoCloseable {
     volatile long routesVersion = 1;
     volatile List<Integer> members = List.of(1, 2, 3);
     volatile int listedNodes;
+    volatile List<Integer> signers = List.of(2, 3);
 
     final class Node {
         final int id = nodes.size() + 1;
@@ -66,7 +76,6 @@ final class MockCluster implements AutoCloseable {
         volatile SslContext tls;
 
         Node() throws IOException {
-            useKey(1);
             ClientPort port = new ClientPort(shown -> (request, replyTo) -> {
                 seen.add(new Seen(id, request));
                 Reply reply = script.answer(id, request);
@@ -85,7 +94,7 @@ final class MockCluster implements AutoCloseable {
 
         void useKey(long rank) {
             tls = authority.issue(Identity.Role.NODE, id, rank)
-                    .accepting(new Trust(MockAuthority.CLUSTER, Set.of(Identity.Role.CLIENT),
+                    .accepting(new Trust(authority.cluster(), Set.of(Identity.Role.CLIENT),
                             () -> List.of(authority.root)));
         }
 
@@ -117,6 +126,8 @@ final class MockCluster implements AutoCloseable {
             nodes.add(new Node());
         }
         listedNodes = size;
+        authority = new MockAuthority(nodes.stream().map(node -> node.address).toList());
+        nodes.forEach(node -> node.useKey(1));
     }
 
     Node node(int id) {
@@ -124,13 +135,30 @@ final class MockCluster implements AutoCloseable {
     }
 
     Profile profile(Integer... seeds) {
-        return new Profile(MockAuthority.CLUSTER, Stream.of(seeds).map(id -> node(id).address).toList(),
+        return new Profile(authority.cluster(), Stream.of(seeds).map(id -> node(id).address).toList(),
                 List.of(authority.root), authority.issue(Identity.Role.CLIENT, 0, 0), KEY, List.of());
     }
 
+    ClusterMap map() {
+        return map(routesVersion, members);
+    }
+
+    ClusterMap map(long version, List<Integer> shardMembers) {
+        return new ClusterMap(version,
+                nodes.stream().limit(listedNodes).map(node -> new Reply.NodeRoute(node.id, node.address, node.keyFloor))
+                        .toList(),
+                List.of(new ClusterMap.Seating(0, List.of(authority.genesis.voters(Shards.DIRECTORY))),
+                        new ClusterMap.Seating(0, List.of(shardMembers))));
+    }
+
     Reply.Routes routes() {
-        return new Reply.Routes(routesVersion, nodes.stream().limit(listedNodes)
-                .map(node -> new Reply.NodeRoute(node.id, node.address, node.keyFloor)).toList(), List.of(members));
+        return map().routes(routesVersion);
+    }
+
+    /** The directory has one tenant, {@code t}. */
+    Reply prove(ClusterMap map, List<Integer> signedBy, long rank) {
+        return authority.prove(new DirectoryHead(map.version(), ClusterMap.digest(map.encode()), 1,
+                TenantProof.leaf(Hash.ZERO, "t", SHARDS)), map, signedBy, rank);
     }
 
     /** The nodes that got requests of a type, in order. */
@@ -149,12 +177,17 @@ final class MockCluster implements AutoCloseable {
     /** What a healthy node does. */
     synchronized Reply answer(int node, Request request) {
         Reply misrouted = new Reply.Failure(ErrorCode.MISROUTED, "not here", leader, routesVersion);
-        if (!provesTheKey(request) && !request.equals(Request.Routes.KEYLESS)) {
-            return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
-        } else if (request instanceof Request.Routes) {
+        if (request instanceof Request.ProveRoutes) {
+            return prove(map(), signers, SIGNERS_RANK);
+        } else if (request instanceof Request.Confirm) {
+            return new Reply.Confirmation(routesVersion,
+                    nodes.stream().map(each -> new Reply.Floor(each.id, each.keyFloor)).toList(), List.of());
+        } else if (request.equals(Request.Routes.KEYLESS)) {
             return routes();
+        } else if (!provesTheKey(request)) {
+            return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "unknown key");
         } else if (request instanceof Request.Locate) {
-            return new Reply.Located(new ShardRange(0, 1, 1));
+            return new Reply.Located(SHARDS, new TenantProof(0, Hash.ZERO, List.of()).encode());
         } else if (request instanceof Request.Append append) {
             return node == leader ? append(append) : misrouted;
         } else if (request instanceof Request.Read read) {

@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.wire.WireReader;
 import io.netty.handler.ssl.SslContext;
-import java.time.Duration;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -29,13 +29,9 @@ class RoutingTest extends ClientFixture {
         appends.forEach(CompletableFuture::join);
         assertEquals(500, cluster.events("s").size());
         assertEquals(1, cluster.got(Request.Locate.class).size());
-        List<Integer> witnesses = cluster.got(Request.Routes.class);
-        assertEquals(2, witnesses.size());
-        assertEquals(2, witnesses.get(0));
-        assertNotEquals(2, witnesses.get(1));
+        assertEquals(List.of(2), cluster.got(Request.ProveRoutes.class));
         for (int node = 1; node <= 4; node++) {
-            boolean needed = node == cluster.leader || witnesses.contains(node);
-            assertEquals(needed ? 1 : 0, cluster.node(node).connections.get());
+            assertEquals(cluster.members.contains(node) ? 1 : 0, cluster.node(node).connections.get());
         }
     }
 
@@ -94,6 +90,17 @@ class RoutingTest extends ClientFixture {
         cluster.leader = 2;
         try (HawserClient fresh = HawserClient.connect(cluster.profile(1, 2), PATIENT)) {
             assertFalse(fresh.append("t", "s", event("a")).duplicate());
+        }
+    }
+
+    /** The test's hosts file gives the name a closed address, then a silent one, and then the node's. */
+    @Test
+    void triesEveryAddressOfASeedsName() throws IOException {
+        int port = cluster.node(2).acceptor.port();
+        try (ServerSocket silent = new ServerSocket(port, 1, InetAddress.getByName("127.0.0.3"));
+                HawserClient fresh = HawserClient
+                        .connect(cluster.profile().withSeeds(List.of("seed.test:" + silent.getLocalPort())), PATIENT)) {
+            assertEquals(1, fresh.append("t", "s", event("a")).version());
         }
     }
 
@@ -191,18 +198,17 @@ class RoutingTest extends ClientFixture {
         cluster.node(1).keyFloor = 2;
         cluster.routesVersion = 2;
         client.atNode(2).routes();
-        client.atNode(3).routes();
         assertTrue(assertFails(ErrorCode.UNAVAILABLE, () -> client.call(1, "status", new byte[0])).getMessage()
                 .contains("retired key"));
         assertEquals(List.of(), cluster.got(Request.Call.class));
         try (HawserClient enrolling = HawserClient.connect(cluster.profile(1), PATIENT.withRetiredKeysAccepted())) {
-            assertArrayEquals(new byte[]{1}, enrolling.call(1, "enrol", new byte[0]));
+            assertArrayEquals(new byte[]{1}, enrolling.call(1, "next-keys", new byte[0]));
         }
         cluster.node(1).useKey(2);
         assertEquals(2, client.append("t", "s", event("b")).version());
     }
 
-    /** Node 1 shows a new key from now on, and one node has said that the old one is retired. */
+    /** Node 1 shows a new key from now on, and the client has proof that the old one is retired. */
     private void rotateNodeOne() {
         cluster.node(1).useKey(2);
         cluster.node(1).keyFloor = 2;
@@ -217,7 +223,6 @@ class RoutingTest extends ClientFixture {
         await(() -> !cluster.got(Request.Call.class).isEmpty());
         cluster.node(1).loop.submit(() -> cluster.script = (node, request) -> null).syncUninterruptibly();
         rotateNodeOne();
-        client.atNode(3).routes();
         assertArrayEquals(new byte[]{1}, status.join());
     }
 
@@ -231,62 +236,6 @@ class RoutingTest extends ClientFixture {
         assertEquals(List.of(1, 1), cluster.got(Request.Call.class));
     }
 
-    /** Node 4 holds no shard. Its routes have the highest version there is, and name only itself and two fictions. */
-    private void letNodeFourLie() {
-        List<Reply.NodeRoute> nodes = IntStream.of(4, 5, 6)
-                .mapToObj(id -> new Reply.NodeRoute(id, cluster.node(4).address, 0)).toList();
-        Reply lie = new Reply.Routes(WireReader.MAX_NUMBER, nodes, List.of(List.of(4)));
-        cluster.script = (node, request) -> node == 4 && request instanceof Request.Routes ? lie : null;
-    }
-
-    @Test
-    void oneNodesRoutesHideNoOtherNodeAndDoNotOutrankLaterOnes() {
-        client.append("t", "s", event("a"));
-        letNodeFourLie();
-        assertEquals(WireReader.MAX_NUMBER, client.atNode(4).routes().version());
-        assertEquals(2, client.append("t", "s", event("b")).version());
-        assertFalse(cluster.got(Request.Append.class).contains(4));
-
-        cluster.members = List.of(4);
-        cluster.routesVersion = 2;
-        cluster.leader = 0;
-        assertEquals(4, client.read("t", "s", ReadOptions.forward()).servedBy());
-    }
-
-    @Test
-    void aRetiredSeedIsNeverShownTheKeyOrBelieved() {
-        cluster.node(4).keyFloor = KeyRank.NONE_VALID;
-        Reply.Routes alone = new Reply.Routes(1000, List.of(new Reply.NodeRoute(4, cluster.node(4).address, 0)),
-                List.of(List.of(4)));
-        cluster.script = (node, request) -> node == 4 ? alone : refusal(ErrorCode.UNAVAILABLE);
-        try (HawserClient wary = HawserClient.connect(cluster.profile(1, 2, 4), PATIENT)) {
-            assertFails(ErrorCode.UNAVAILABLE, () -> wary.withTimeout(Duration.ofSeconds(2)).locate("t"));
-            assertFails(ErrorCode.UNAVAILABLE, () -> wary.withTimeout(Duration.ofMillis(300)).routes());
-            assertTrue(cluster.got(Request.Routes.class).contains(4));
-            assertEquals(List.of(), cluster.shownTheKey());
-
-            cluster.script = (node, request) -> node == 4 ? alone : null;
-            assertEquals(1, wary.append("t", "s", event("a")).version());
-            assertFalse(cluster.shownTheKey().contains(4));
-        }
-    }
-
-    @Test
-    void twoSeedsOverruleTheOneThatGaveAnOperatorTheFirstRoutes() {
-        letNodeFourLie();
-        MockCluster.Script lying = cluster.script;
-        cluster.script = (node, request) -> node == 4 ? lying.answer(node, request) : refusal(ErrorCode.UNAVAILABLE);
-        Profile plain = cluster.profile(1, 2, 4);
-        Profile admin = new Profile(plain.cluster(), plain.seeds(), plain.roots(), plain.certificate(), plain.key(),
-                List.of(new Profile.AuthoritySecret(new byte[1])));
-        try (HawserClient misled = HawserClient.connect(admin, PATIENT)) {
-            misled.locate("t");
-            assertFails(ErrorCode.BAD_REQUEST, () -> misled.call(1, "status", new byte[0]));
-            cluster.script = lying;
-            assertEquals(1, misled.append("t", "s", event("a")).version());
-        }
-    }
-
     @Test
     void oneCredentialsLookupsDoNotServeAnother() {
         Profile profile = cluster.profile();
@@ -298,7 +247,6 @@ class RoutingTest extends ClientFixture {
             int appends = cluster.got(Request.Append.class).size();
             assertFails(ErrorCode.UNAUTHENTICATED, () -> forwarder.withKey("other").append("t", "s", event("b")));
             assertEquals(appends, cluster.got(Request.Append.class).size());
-            assertEquals(List.of(), cluster.got(Request.Routes.class));
         }
     }
 }

@@ -128,7 +128,7 @@ class NodeTest {
             PublicKeys next = PublicKeys.decode(repair.call(5, "next-keys", new byte[0]));
             repair.call(5, "install-keys", cluster.authority().issue(id, 5, 2, next, List.of()).encode());
         }
-        until("node 5 is back", () -> cluster.node(5).linked().size() == 4);
+        until("node 5 is back", () -> cluster.node(5).linked().size() == 4 && cluster.node(5).engine().isCurrent());
         Reply.Page page = client.atNode(5).read("acme", "with",
                 ReadOptions.forward().withToken(append("with").token()));
         assertEquals(1, page.events().size());

@@ -1,9 +1,21 @@
 package dev.hawser.transport;
 
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 
 /** Addresses written as {@code host:port}, with an IPv6 host in brackets. */
 public final class Addresses {
+    private static final ThreadFactory LOOKUP_THREADS = new DefaultThreadFactory("hawser-lookup", true);
+
     private Addresses() {}
 
     /** Parses without a name lookup; throws {@link IllegalArgumentException} with the cause. */
@@ -24,5 +36,21 @@ public final class Addresses {
     public static InetSocketAddress resolve(String address) {
         InetSocketAddress parsed = parse(address);
         return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    }
+
+    /** Every address of the host, in the system's order. A lookup blocks, so it gets a thread of its own. */
+    static CompletableFuture<List<InetSocketAddress>> resolveAll(String address) {
+        InetSocketAddress parsed = parse(address);
+        Executor resolver = NetUtil.createByteArrayFromIpAddressString(parsed.getHostString()) != null
+                ? Runnable::run
+                : lookup -> LOOKUP_THREADS.newThread(lookup).start();
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                return Stream.of(InetAddress.getAllByName(parsed.getHostString()))
+                        .map(host -> new InetSocketAddress(host, parsed.getPort())).toList();
+            } catch (UnknownHostException e) {
+                throw new CompletionException(e);
+            }
+        }, resolver);
     }
 }

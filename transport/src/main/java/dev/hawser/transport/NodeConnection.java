@@ -50,21 +50,22 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
      */
     public static CompletableFuture<NodeConnection> open(EventLoop loop, SslContext tls, String address, int node,
             IntToLongFunction keyFloor, int connectMillis, Listener listener) {
-        CompletableFuture<NodeConnection> result = new CompletableFuture<>();
-        CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, secured -> {
-            Identity found = secured.remote();
+        Sockets.Screen screen = found -> {
             if (node != 0 && found.node() != node) {
-                result.completeExceptionally(new RefusedException(Refusal.WRONG_NODE,
-                        "node " + found.node() + " answers at " + address + ", not node " + node));
-            } else if (found.rank() < keyFloor.applyAsLong(found.node())) {
-                result.completeExceptionally(new RefusedException(Refusal.RETIRED_KEY,
-                        "node " + found.node() + " at " + address + " shows a retired key"));
-            } else {
-                NodeConnection connection = new NodeConnection(secured, listener);
-                if (result.complete(connection)) {
-                    connection.attach(MAX_REPLY_FRAME_BYTES);
-                    return secured.channel();
-                }
+                throw new RefusedException(Refusal.WRONG_NODE,
+                        "node " + found.node() + " answers at " + address + ", not node " + node);
+            }
+            if (found.rank() < keyFloor.applyAsLong(found.node())) {
+                throw new RefusedException(Refusal.RETIRED_KEY,
+                        "node " + found.node() + " at " + address + " shows a retired key");
+            }
+        };
+        CompletableFuture<NodeConnection> result = new CompletableFuture<>();
+        CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, screen, secured -> {
+            NodeConnection connection = new NodeConnection(secured, listener);
+            if (result.complete(connection)) {
+                connection.attach(MAX_REPLY_FRAME_BYTES);
+                return secured.channel();
             }
             return secured.channel().close().channel();
         });

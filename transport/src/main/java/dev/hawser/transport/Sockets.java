@@ -26,7 +26,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
@@ -34,8 +33,10 @@ import java.net.InetSocketAddress;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -106,41 +107,68 @@ public final class Sockets {
         return bound.channel();
     }
 
-    /**
-     * Connects and shakes hands. {@code opened} runs on the loop before any data is read, and sets up the pipeline;
-     * the future completes with its result. Cancelling the future closes the socket.
-     */
+    /** Decides on a node by its certificate, before anything is sent or read. */
+    public interface Screen {
+        void admit(Identity remote) throws RefusedException;
+    }
+
+    /** Takes whoever the TLS context trusts. */
     public static <T> CompletableFuture<T> dial(EventLoop loop, SslContext tls, String address, int connectMillis,
             Function<Secured, T> opened) {
+        return dial(loop, tls, address, connectMillis, remote -> {}, opened);
+    }
+
+    /**
+     * Connects and shakes hands, at the first of the name's addresses where that works and {@code screen} agrees.
+     * {@code opened} runs on the loop before any data is read, and sets up the pipeline; the future completes with its
+     * result. Cancelling the future closes the socket.
+     */
+    public static <T> CompletableFuture<T> dial(EventLoop loop, SslContext tls, String address, int connectMillis,
+            Screen screen, Function<Secured, T> opened) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        InetSocketAddress remote = Addresses.parse(address);
-        // A name lookup blocks, so it must stay off the event loop.
-        Executor resolver = NetUtil.createByteArrayFromIpAddressString(remote.getHostString()) != null
-                ? Runnable::run
-                : result.defaultExecutor();
-        resolver.execute(() -> {
-            ChannelFuture connecting = new Bootstrap().group(loop).disableResolver()
-                    .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                    .option(ChannelOption.TCP_NODELAY, true).option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
-                    .handler(new ChannelInitializer<>() {
-                        @Override
-                        protected void initChannel(Channel channel) {
-                            shakeHands(channel, tls, secured -> result.complete(opened.apply(secured)),
-                                    result::completeExceptionally);
-                        }
-                    }).connect(Addresses.resolve(address));
-            connecting.addListener(done -> {
-                if (!done.isSuccess()) {
-                    result.completeExceptionally(done.cause());
-                }
-            });
-            result.whenComplete((value, failure) -> {
-                if (failure != null) {
-                    connecting.channel().close();
-                }
-            });
+        AtomicReference<@Nullable Channel> winner = new AtomicReference<>();
+        AddressRace.Attempt attempt = (remote, failed) -> connect(loop, tls, remote, connectMillis, secured -> {
+            try {
+                screen.admit(secured.remote());
+            } catch (RefusedException refused) {
+                failed.accept(refused);
+                secured.channel().close();
+                return;
+            }
+            if (result.isDone() || !winner.compareAndSet(null, secured.channel())) {
+                secured.channel().close();
+            } else {
+                result.complete(opened.apply(secured));
+            }
+        }, failed);
+        Addresses.resolveAll(address).thenAcceptAsync(found -> {
+            AddressRace race = new AddressRace(loop, found, attempt, result);
+            race.startNext();
+            result.whenCompleteAsync((value, failure) -> race.closeAllBut(failure == null ? winner.get() : null), loop);
+        }, loop).exceptionally(failure -> {
+            result.completeExceptionally(Objects.requireNonNullElse(failure.getCause(), failure));
+            return null;
         });
         return result;
+    }
+
+    private static Channel connect(EventLoop loop, SslContext tls, InetSocketAddress remote, int connectMillis,
+            Consumer<Secured> opened, Consumer<Throwable> failed) {
+        ChannelFuture connecting = new Bootstrap().group(loop).disableResolver()
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true).option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        shakeHands(channel, tls, opened, failed);
+                    }
+                }).connect(remote);
+        connecting.addListener(done -> {
+            if (!done.isSuccess()) {
+                failed.accept(done.cause());
+            }
+        });
+        return connecting.channel();
     }
 
     static void shakeHands(Channel channel, SslContext tls, Consumer<Secured> opened, Consumer<Throwable> failed) {

@@ -1,0 +1,232 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Lease;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.transport.Identity;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's one rule of trust. It sends a node a request, and believes the answer, only while a majority of a
+ * generation that seats the node has confirmed, within {@link Lease#MILLIS}, that it knows of no retirement of that
+ * node's key or of that generation. A confirmation covers every shard, so the cost is one small request to each node in
+ * use every two seconds, whatever the load.
+ *
+ * <p>A lease runs from when its request was sent, so no delay in the network can lengthen it. It ends when either of
+ * the client's clocks says so.
+ */
+final class Leases {
+    enum Verdict {
+        HELD,
+        /** Too few members have answered lately. */
+        PENDING,
+        /** No generation that may still be in force seats the node. */
+        UNSEATED, RETIRED_KEY
+    }
+
+    private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS);
+    private static final long RENEW_NANOS = LEASE_NANOS / 2;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** For how long after an idle spell a majority is not enough, if another member may yet dispute it. */
+    private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** One node's latest confirmation, and the asking for the next. */
+    private static final class Witness {
+        long confirmedNanos;
+        long confirmedMillis;
+        /** When the present unbroken run of confirmations began. */
+        long since;
+        Map<Integer, Long> keyFloors = Map.of();
+        Map<Integer, Long> generationFloors = Map.of();
+        long askedAt;
+        long askAgainAt;
+        boolean asking;
+        /** Whether this is the first time that it is asked since the client was idle. */
+        boolean awaited;
+        Reply.@Nullable Failure refusal;
+        long refusedAt;
+
+        Witness(long now) {
+            confirmedNanos = now - LEASE_NANOS;
+            askedAt = confirmedNanos;
+            askAgainAt = now;
+        }
+
+        boolean isFresh(long nanos, long millis) {
+            return nanos - confirmedNanos < LEASE_NANOS && millis - confirmedMillis < Lease.MILLIS;
+        }
+    }
+
+    private final Lane lane;
+    private final Topology topology;
+    private final RoutesFetcher fetcher;
+    private final IntConsumer answered;
+    private final IntObjectHashMap<Witness> witnesses = new IntObjectHashMap<>();
+
+    /** {@code answered} is told of each node that has confirmed or failed to. */
+    Leases(Lane lane, Topology topology, RoutesFetcher fetcher, IntConsumer answered) {
+        this.lane = lane;
+        this.topology = topology;
+        this.fetcher = fetcher;
+        this.answered = answered;
+    }
+
+    /** Asks those of the shard's members whose confirmations are half spent. */
+    void renew(int shard) {
+        long nanos = lane.now();
+        long millis = lane.io.wallMillis();
+        List<List<Integer>> generations = topology.map().seating(shard).generations();
+        for (int i = 0; i < generations.size(); i++) {
+            List<Integer> voters = generations.get(i);
+            for (int j = 0; j < voters.size(); j++) {
+                Witness witness = witness(voters.get(j), nanos);
+                if (!witness.asking && (nanos - witness.askAgainAt >= 0
+                        || (witness.refusal == null && millis - witness.confirmedMillis >= Lease.MILLIS / 2))) {
+                    ask(voters.get(j), witness, nanos, millis);
+                }
+            }
+        }
+    }
+
+    /**
+     * Judges a node by a shard's members. The directory's members are also taken as witnesses for a node that they do not
+     * seat, for requests that concern no shard.
+     *
+     * @param toSend whether to wait, after an idle spell, for the members that are still to answer. A majority of the
+     *     members that the client last knew may all have been retired since, and one honest member can prove that.
+     */
+    Verdict judge(int shard, Identity node, boolean toSend) {
+        if (node.rank() < topology.keyFloor(node.node())) {
+            return Verdict.RETIRED_KEY;
+        }
+        ClusterMap.Seating seating = topology.map().seating(shard);
+        Verdict best = Verdict.UNSEATED;
+        for (int i = 0; i < seating.generations().size() && best != Verdict.HELD; i++) {
+            List<Integer> voters = seating.generations().get(i);
+            if (shard == Shards.DIRECTORY ? topology.isMember(node.node()) : voters.contains(node.node())) {
+                Verdict verdict = count(voters, Shards.ordinal(shard), seating.settled() + i, node, toSend);
+                best = best == Verdict.PENDING && verdict != Verdict.HELD ? best : verdict;
+            }
+        }
+        return best;
+    }
+
+    private Verdict count(List<Integer> voters, int ordinal, int generation, Identity node, boolean toSend) {
+        long nanos = lane.now();
+        long millis = lane.io.wallMillis();
+        int confirming = 0;
+        int established = 0;
+        int againstKey = 0;
+        int againstSeat = 0;
+        boolean awaited = false;
+        for (int i = 0; i < voters.size(); i++) {
+            Witness witness = witness(voters.get(i), nanos);
+            awaited |= witness.awaited && topology.isHealthy(voters.get(i));
+            if (!witness.isFresh(nanos, millis)) {
+                continue;
+            }
+            if (isBelow(witness.keyFloors, node.node(), node.rank())) {
+                againstKey++;
+            } else if (isBelow(witness.generationFloors, ordinal, generation)) {
+                againstSeat++;
+            } else {
+                confirming++;
+                established += nanos - witness.since >= HEARING_NANOS ? 1 : 0;
+            }
+        }
+        int majority = Shards.majority(voters.size());
+        if (confirming >= majority) {
+            return toSend && awaited && established < majority ? Verdict.PENDING : Verdict.HELD;
+        }
+        if (voters.size() - againstKey - againstSeat >= majority) {
+            return Verdict.PENDING;
+        }
+        return againstKey > againstSeat ? Verdict.RETIRED_KEY : Verdict.UNSEATED;
+    }
+
+    private static boolean isBelow(Map<Integer, Long> floors, int subject, long value) {
+        return !floors.isEmpty() && value < floors.getOrDefault(subject, 0L);
+    }
+
+    /** Why a node would not confirm, if it was asked after {@code time}. */
+    Reply.@Nullable Failure refusalSince(int node, long time) {
+        Witness witness = witnesses.get(node);
+        return witness != null && witness.refusedAt - time >= 0 ? witness.refusal : null;
+    }
+
+    /** Why a shard's verdict is pending. A node's own explanation says more than a failed connection. */
+    Reply.Failure setback(int shard) {
+        List<Integer> voters = topology.map().seating(shard).generations().get(0);
+        String cause = voters.stream().sorted(Comparator.comparing(node -> !topology.isHealthy(node)))
+                .map(node -> witness(node, lane.now()).refusal).filter(Objects::nonNull).findFirst()
+                .map(refusal -> ": " + refusal.message()).orElse("");
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, "no majority of the members " + voters + " of "
+                + (shard == Shards.DIRECTORY ? "the directory" : "shard " + shard) + " answers" + cause);
+    }
+
+    private Witness witness(int node, long now) {
+        Witness witness = witnesses.get(node);
+        if (witness == null) {
+            witness = new Witness(now);
+            witnesses.put(node, witness);
+        }
+        return witness;
+    }
+
+    private void ask(int node, Witness witness, long nanos, long millis) {
+        Link link = topology.isMember(node) ? topology.link(node) : null;
+        if (link == null) {
+            return;
+        }
+        witness.asking = true;
+        witness.awaited = nanos - witness.askedAt >= LEASE_NANOS
+                || (witness.refusal == null && !witness.isFresh(nanos, millis));
+        witness.askedAt = nanos;
+        Runnable ended = () -> {
+            witness.asking = false;
+            witness.awaited = false;
+            answered.accept(node);
+        };
+        lane.probe(link, new Request.Confirm(topology.map().version()), reply -> {
+            if (reply instanceof Reply.Confirmation confirmation) {
+                note(witness, confirmation, nanos, millis);
+                if (confirmation.provableMap() > topology.map().version()) {
+                    fetcher.fetch(link, ended);
+                    return;
+                }
+            } else {
+                witness.refusal = (Reply.Failure) reply;
+                witness.refusedAt = lane.now();
+                witness.askAgainAt = lane.now() + RETRY_NANOS;
+            }
+            ended.run();
+        });
+    }
+
+    private void note(Witness witness, Reply.Confirmation confirmation, long askedNanos, long askedMillis) {
+        if (!witness.isFresh(lane.now(), lane.io.wallMillis())) {
+            witness.since = lane.now();
+        }
+        witness.confirmedNanos = askedNanos;
+        witness.confirmedMillis = askedMillis;
+        witness.askAgainAt = askedNanos + RENEW_NANOS;
+        witness.keyFloors = bySubject(confirmation.keys());
+        witness.generationFloors = bySubject(confirmation.generations());
+        witness.refusal = null;
+    }
+
+    private static Map<Integer, Long> bySubject(List<Reply.Floor> floors) {
+        return floors.stream().collect(Collectors.toMap(Reply.Floor::subject, Reply.Floor::lowest, Math::max));
+    }
+}

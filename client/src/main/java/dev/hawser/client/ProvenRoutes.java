@@ -1,0 +1,149 @@
+package dev.hawser.client;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Retirements;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Ed25519Library;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.protocol.trust.Founding;
+import dev.hawser.protocol.trust.Handover;
+import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.RoutesProof;
+import dev.hawser.protocol.trust.TrustChain;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/**
+ * A map of the cluster that follows from its id: by the genesis alone, or by a certificate of the directory's members.
+ * It may be old. Whether a node in it is still a member is for {@link Leases} to find out. Immutable.
+ */
+final class ProvenRoutes {
+    private static final Ed25519Library BOUNCY_CASTLE = key -> (digest, signature) -> Ed25519.verify(signature, 0,
+            key.bits().toBytes(), 0, digest.toBytes(), 0, Hash.BYTES);
+
+    final DirectoryHead head;
+    final ClusterMap map;
+    final Reply.Routes routes;
+    /** What the profile and every proof so far have shown, which no later proof may contradict. */
+    final Retirements known;
+    private final Hash cluster;
+    private final VerifyingKey firstAuthority;
+
+    private ProvenRoutes(Hash cluster, VerifyingKey firstAuthority, DirectoryHead head, ClusterMap map,
+            Retirements known) {
+        this.cluster = cluster;
+        this.firstAuthority = firstAuthority;
+        this.head = head;
+        this.map = map;
+        this.known = known;
+        routes = map.routes(head.version());
+    }
+
+    /** The routes at the genesis. Throws {@link ProofException} unless it is this cluster's. */
+    static ProvenRoutes founding(Hash cluster, byte[] genesis, Retirements fromProfile) {
+        Founding founding = Founding.of(cluster, genesis);
+        ClusterMap map = founding.map();
+        return new ProvenRoutes(cluster, founding.authority(),
+                new DirectoryHead(0, ClusterMap.digest(map.encode()), 0, Hash.ZERO), map,
+                learn(fromProfile, map, List.of(), List.of()));
+    }
+
+    /**
+     * The later of these routes and the proof's. Throws {@link ProofException} if the proof claims to be later and
+     * does not hold, or rests on a key that is known to be retired.
+     */
+    ProvenRoutes advance(RoutesProof proof) {
+        HeadCertificate certificate = proof.certificate();
+        if (certificate == null || certificate.head().version() <= head.version()) {
+            return this;
+        }
+        TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), BOUNCY_CASTLE);
+        List<VerifyingKey> authorities = chain.authorities();
+        known.authorityKeys().forEach((epoch, key) -> ProofException.require(
+                epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
+                "it names another authority " + epoch));
+        TrustChain.Generation signers = signers(chain, certificate.generation(), proof.handovers());
+        requireInForce(certificate.seals());
+        DirectoryHead next = certificate.head();
+        chain.requireMajority(signers.voters(), certificate.seals(), next.digest(cluster), "the directory's head");
+        ClusterMap nextMap = map;
+        if (!next.map().equals(head.map())) {
+            byte[] encoded = proof.map();
+            if (encoded == null || !ClusterMap.digest(encoded).equals(next.map())) {
+                throw new ProofException("its map is not the one that the directory signed");
+            }
+            nextMap = ClusterMap.decode(encoded);
+        }
+        // Later successions are not taken: only those that led to a signature have the directory's word behind them.
+        int used = certificate.seals().stream().filter(seal -> signers.voters().contains(seal.node()))
+                .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
+        return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
+                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)));
+    }
+
+    /** A handover to a generation that is not yet known was made after all that is known, so by keys in force. */
+    private TrustChain.Generation signers(TrustChain chain, int generation, List<Handover> handovers) {
+        List<Integer> voters = known.directoryMembers().get(generation);
+        if (voters != null) {
+            return new TrustChain.Generation(generation, voters);
+        }
+        int last = handovers.size() - 1;
+        ProofException.require(last >= 0 && handovers.get(last).control().roster().target() == generation,
+                "it does not show who directory generation " + generation + " are");
+        int first = last;
+        while (first > 0 && !known.directoryMembers().containsKey(givenBy(handovers.get(first)))) {
+            first--;
+        }
+        int start = givenBy(handovers.get(first));
+        List<Integer> givers = known.directoryMembers().get(start);
+        if (givers == null) {
+            throw new ProofException("it does not show who directory generation " + start + " are");
+        }
+        TrustChain.Generation reached = new TrustChain.Generation(start, givers);
+        for (Handover handover : handovers.subList(first, last + 1)) {
+            requireInForce(handover.checkpoint().seals());
+            reached = chain.follow(reached, handover);
+        }
+        return reached;
+    }
+
+    private static int givenBy(Handover handover) {
+        return handover.checkpoint().claim().generation();
+    }
+
+    private void requireInForce(List<Seal> seals) {
+        for (Seal seal : seals) {
+            ProofException.require(seal.signer().rank() >= known.keyFloor(seal.node()),
+                    "it is signed with a retired key of node " + seal.node());
+        }
+    }
+
+    private static Retirements learn(Retirements before, ClusterMap map, List<VerifyingKey> authorities,
+            List<TrustChain.Generation> generations) {
+        Map<Integer, Long> floors = new HashMap<>(before.keyFloors());
+        map.nodes().forEach(node -> floors.merge(node.id(), node.keyFloor(), Math::max));
+        // An authority is retired once no member may use a key of it, and must not be able to invent a node.
+        int authorityFloor = map.nodes().stream().filter(Reply.NodeRoute::isMember)
+                .mapToInt(node -> KeyRank.authority(node.keyFloor())).min().orElse(0);
+        Map<Integer, String> keys = new HashMap<>(before.authorityKeys());
+        for (int epoch = 0; epoch < authorities.size(); epoch++) {
+            keys.put(epoch, authorities.get(epoch).bits().toString());
+        }
+        Map<Integer, List<Integer>> members = new HashMap<>(before.directoryMembers());
+        generations.forEach(generation -> members.put(generation.number(), generation.voters()));
+        ClusterMap.Seating directory = map.seating(Shards.DIRECTORY);
+        for (int i = 0; i < directory.generations().size(); i++) {
+            members.put(directory.settled() + i, directory.generations().get(i));
+        }
+        return new Retirements(Math.max(before.version(), map.version()),
+                Math.max(before.authorityFloor(), authorityFloor), floors, keys, members);
+    }
+}

@@ -1,0 +1,200 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.RoutesProof;
+import dev.hawser.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks nodes for proofs of the routes: all the seeds at first, and later whichever node may know better. */
+final class RoutesFetcher {
+    /** While the client is in use, so that it hears of a move even from members that have all since been retired. */
+    private static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long WHEN_STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long WHEN_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** How long a seed that answers only pings can keep a new client from using the others' proofs. */
+    private static final long SURVEY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_FETCHES = 8;
+
+    private final Lane lane;
+    private final Shared shared;
+    private final Topology topology;
+    private final Consumer<Call> dispatch;
+    private final Set<Link> fetching = new LinkedHashSet<>();
+    private List<Call> waiting = new ArrayList<>();
+    private @Nullable SeedSurvey survey;
+    private long firstProofAt;
+    private boolean surveyed;
+    private Reply.@Nullable Failure setback;
+    private long fetchedAt;
+    private long hintsAskedAt;
+
+    RoutesFetcher(Lane lane, Shared shared, Topology topology, Consumer<Call> dispatch) {
+        this.lane = lane;
+        this.shared = shared;
+        this.topology = topology;
+        this.dispatch = dispatch;
+        fetchedAt = lane.now();
+        hintsAskedAt = fetchedAt - WHEN_STUCK_NANOS;
+    }
+
+    /** Returns true if the call can be routed. Otherwise it is dispatched again, or failed, when that changes. */
+    boolean ready(Call call) {
+        topology.follow(shared.proven().get());
+        if (topology.isProven()) {
+            // New routes can close a connection, which would leave an operation that is under way on it unknown.
+            if (call.repeatable()) {
+                fetchFromAny(ROUTINE_NANOS);
+            }
+            return true;
+        }
+        if (surveyed && !call.needsLease) {
+            return true;
+        }
+        waiting.add(call);
+        if (survey == null && !surveyed) {
+            startSurvey();
+        }
+        return false;
+    }
+
+    void tick() {
+        if (survey != null) {
+            reviewSurvey();
+        } else if (!waiting.isEmpty()) {
+            startSurvey();
+        }
+    }
+
+    private void startSurvey() {
+        SeedSurvey started = new SeedSurvey(Hash.parse(shared.cluster()), shared.retirements());
+        List<Link> seeds = topology.seeds();
+        fetching.addAll(seeds);
+        survey = started;
+        for (Link seed : seeds) {
+            lane.probe(seed, new Request.ProveRoutes(Request.ProveRoutes.NOTHING), reply -> {
+                fetching.remove(seed);
+                if (!started.equals(survey)) {
+                    take(seed, reply);
+                    return;
+                }
+                firstProofAt = started.hasProof() ? firstProofAt : lane.now();
+                check(seed, reply, started::add);
+                reviewSurvey();
+            });
+        }
+    }
+
+    private void reviewSurvey() {
+        SeedSurvey ending = survey;
+        if (ending == null || !(fetching.isEmpty() || (ending.hasProof()
+                && (lane.now() - firstProofAt > SURVEY_NANOS || fetching.stream().allMatch(Link::inTrouble))))) {
+            return;
+        }
+        survey = null;
+        surveyed = true;
+        fetchedAt = lane.now();
+        if (ending.hasProof()) {
+            try {
+                publish(ending.newest());
+            } catch (ProofException conflict) {
+                setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the seeds give proofs that contradict each other ("
+                        + conflict.getMessage() + "), so retired keys are in use; ask for a current profile");
+            }
+        }
+        List<Call> calls = waiting;
+        waiting = new ArrayList<>();
+        for (Call call : calls) {
+            call.setback = topology.isProven() ? null : setback;
+            if (topology.unreachableSince(call.startedAt)) {
+                lane.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                        "no seed node answers; check that the cluster is running and that the profile is its own"
+                                + (setback == null ? "" : ". Last, " + setback.message())));
+            } else {
+                dispatch.accept(call);
+            }
+        }
+    }
+
+    /** A node may have newer routes than this lane. */
+    void mayBeStale(Link link) {
+        if (lane.now() - fetchedAt >= WHEN_STALE_NANOS) {
+            fetch(link, () -> {});
+        }
+    }
+
+    /** A call is getting nowhere, which stale routes could explain. */
+    void stuck() {
+        fetchFromAny(WHEN_STUCK_NANOS);
+    }
+
+    private void fetchFromAny(long gapNanos) {
+        if (lane.now() - fetchedAt >= gapNanos && topology.isProven()) {
+            fetchedAt = lane.now();
+            // A seed may be the only node left that this client knows; a member, the only honest one.
+            topology.anySeedAndMember().forEach(link -> fetch(link, () -> {}));
+        }
+    }
+
+    /** Runs {@code then} once the node's proof has been taken, or it has failed to give one. */
+    void fetch(Link link, Runnable then) {
+        if (fetching.size() >= MAX_FETCHES || !fetching.add(link)) {
+            then.run();
+            return;
+        }
+        fetchedAt = lane.now();
+        lane.probe(link, new Request.ProveRoutes(topology.map().version()), reply -> {
+            fetching.remove(link);
+            take(link, reply);
+            then.run();
+        });
+    }
+
+    /** Takes the routes from a reply, if it proves later ones. */
+    void take(Link link, Reply reply) {
+        ProvenRoutes held = shared.proven().get();
+        if (held != null) {
+            check(link, reply, encoded -> publish(held.advance(RoutesProof.decode(encoded))));
+        }
+    }
+
+    private void check(Link link, Reply reply, Consumer<byte[]> verify) {
+        try {
+            if (reply instanceof Reply.RoutesProof proof) {
+                verify.accept(proof.proof());
+            } else if (reply instanceof Reply.Failure failure) {
+                setback = failure;
+            }
+        } catch (ProofException | MalformedException e) {
+            setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, link + " does not prove its routes: " + e.getMessage());
+        }
+    }
+
+    private void publish(ProvenRoutes routes) {
+        topology.follow(shared.proven().accumulateAndGet(routes,
+                (held, next) -> held == null || next.head.version() > held.head.version() ? next : held));
+    }
+
+    /** An operator's call wants a node that no certificate names yet, as when the directory has no quorum. */
+    void askForAddresses() {
+        if (lane.now() - hintsAskedAt >= WHEN_STUCK_NANOS) {
+            hintsAskedAt = lane.now();
+            for (Link seed : topology.seeds()) {
+                lane.probe(seed, Request.Routes.KEYLESS, reply -> {
+                    if (reply instanceof Reply.Routes hints) {
+                        topology.addUnproven(hints.nodes());
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Retirements;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.RoutesProof;
+import dev.hawser.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a new client's first routes among the proofs of all its seeds. Any seed may have been removed since the profile
+ * was made. Alone, such a seed can only give old routes. With the retired keys of a majority of the directory it can
+ * sign new ones, and then an honest seed's proof shows that those keys were retired.
+ */
+final class SeedSurvey {
+    private final Hash cluster;
+    private final Retirements fromProfile;
+    /** Seeds mostly give the same bytes. */
+    private final Set<ByteBuffer> seen = new HashSet<>();
+    private final List<Map.Entry<ProvenRoutes, RoutesProof>> proven = new ArrayList<>();
+    private @Nullable ProvenRoutes founding;
+
+    SeedSurvey(Hash cluster, Retirements fromProfile) {
+        this.cluster = cluster;
+        this.fromProfile = fromProfile;
+    }
+
+    /** Throws {@link ProofException} or {@link MalformedException} if the proof does not hold by itself. */
+    void add(byte[] encoded) {
+        if (!seen.add(ByteBuffer.wrap(encoded))) {
+            return;
+        }
+        RoutesProof proof = RoutesProof.decode(encoded);
+        if (founding == null) {
+            founding = ProvenRoutes.founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]),
+                    fromProfile);
+        }
+        proven.add(Map.entry(founding.advance(proof), proof));
+    }
+
+    boolean hasProof() {
+        return !proven.isEmpty();
+    }
+
+    /** The newest routes. Throws {@link ProofException} if two proofs cannot both be honest. */
+    ProvenRoutes newest() {
+        proven.sort(Comparator.comparingLong(each -> each.getKey().head.version()));
+        ProvenRoutes newest = proven.get(0).getKey();
+        for (Map.Entry<ProvenRoutes, RoutesProof> next : proven) {
+            newest = newest.advance(next.getValue());
+            ProofException.require(newest.head.equals(next.getKey().head), "two heads have one version");
+        }
+        return newest;
+    }
+}

@@ -1,0 +1,152 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Lease;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
+import dev.hawser.api.ShardRange;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.TenantProof;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The client believes only what is proved to it, and only nodes that a majority has lately confirmed. */
+class TrustTest extends ClientFixture {
+    private static final Reply FALSE_ACK = new Reply.Appended(99, "false", 1);
+
+    /** What a node says that goes on as if nothing had changed since it was given this proof. */
+    private Reply pretend(Reply oldProof, int node, Request request) {
+        if (request instanceof Request.ProveRoutes) {
+            return oldProof;
+        }
+        if (request instanceof Request.Confirm) {
+            return new Reply.Confirmation(1, List.of(), List.of());
+        }
+        return request instanceof Request.Append ? FALSE_ACK : cluster.answer(node, request);
+    }
+
+    /** Removes the nodes, which go on lying. */
+    private void removeAndLetLie(List<Integer> liars, List<Integer> members) {
+        Reply old = cluster.answer(1, new Request.ProveRoutes(0));
+        liars.forEach(node -> cluster.node(node).keyFloor = KeyRank.NONE_VALID);
+        cluster.members = members;
+        cluster.leader = members.get(0);
+        cluster.routesVersion = 2;
+        cluster.script = (node, request) -> liars.contains(node) ? pretend(old, node, request) : null;
+    }
+
+    private long timesShownTheKey(int node) {
+        return Collections.frequency(cluster.shownTheKey(), node);
+    }
+
+    @Test
+    void aNodeOutsideTheShardCannotPlaceATenantOrTurnItAway() {
+        Reply unknownKey = cluster.answer(4, new Request.Locate(Passes.newKey(new SecureRandom()).text(0), "t"));
+        Reply elsewhere = new Reply.Located(new ShardRange(1, 1, 2),
+                new TenantProof(0, Hash.ZERO, List.of()).encode());
+        for (Reply lie : List.of(elsewhere, new Reply.Located(MockCluster.SHARDS), unknownKey,
+                refusal(ErrorCode.FORBIDDEN))) {
+            cluster.script = (node, request) -> node == 4 && request instanceof Request.Locate ? lie : null;
+            int asked = Collections.frequency(cluster.got(Request.Locate.class), 4);
+            try (HawserClient near = HawserClient.connect(cluster.profile(4), PATIENT.withNearNode(4))) {
+                near.call(4, "status", new byte[0]);
+                assertEquals(MockCluster.SHARDS, near.locate("t"));
+            }
+            assertTrue(Collections.frequency(cluster.got(Request.Locate.class), 4) > asked);
+        }
+    }
+
+    @Test
+    void aHintAtANodeOutsideTheShardIsNotFollowed() {
+        onAppend((node, request) -> node == 1 ? new Reply.Failure(ErrorCode.MISROUTED, "there", 4, 1) : null);
+        cluster.leader = 3;
+        assertEquals(1, client.append("t", "s", event("a")).version());
+        assertFalse(cluster.got(Request.Append.class).contains(4));
+    }
+
+    @Test
+    void routesThatNoMajorityOfTheDirectorySignedAreIgnored() {
+        client.append("t", "s", event("a"));
+        Reply forged = cluster.prove(cluster.map(1000, List.of(4)), List.of(1, 4), 1);
+        cluster.script = (node, request) -> node == 4 && request instanceof Request.ProveRoutes ? forged : null;
+        assertEquals(List.of(List.of(1, 2, 3)), client.atNode(4).routes().shards());
+
+        cluster.members = List.of(2, 3, 4);
+        cluster.routesVersion = 2;
+        assertEquals(List.of(List.of(2, 3, 4)), client.atNode(2).routes().shards());
+    }
+
+    @Test
+    void aClientThatWasIdleThroughARemovalSendsTheRemovedLeaderNothing() throws InterruptedException {
+        client.append("t", "s", event("a"));
+        long shown = timesShownTheKey(1);
+        removeAndLetLie(List.of(1), List.of(2, 3, 4));
+        Thread.sleep(Lease.OUTLAST_MILLIS);
+        assertEquals(2, client.append("t", "s", event("b")).version());
+        assertEquals(shown, timesShownTheKey(1));
+    }
+
+    @Test
+    void aRemovedOnlySeedGetsNoKeyAndTheClientFindsTheOthers() {
+        removeAndLetLie(List.of(1), List.of(2, 3, 4));
+        try (HawserClient fresh = HawserClient.connect(cluster.profile(1), PATIENT)) {
+            assertEquals(1, fresh.append("t", "s", event("a")).version());
+        }
+        assertEquals(0, timesShownTheKey(1));
+    }
+
+    @Test
+    void aRemovedSeedIsNotBelievedWhileTheOthersAreAway() {
+        removeAndLetLie(List.of(1), List.of(2, 3, 4));
+        IntStream.of(2, 3, 4).forEach(node -> cluster.node(node).kill());
+        try (HawserClient fresh = HawserClient.connect(cluster.profile(1),
+                PATIENT.withTimeout(Duration.ofSeconds(2)))) {
+            assertFails(ErrorCode.UNAVAILABLE, () -> fresh.append("t", "s", event("a")));
+        }
+        assertEquals(0, timesShownTheKey(1));
+    }
+
+    @Test
+    void proofsThatContradictEachOtherStopANewClientUnlessItsProfileIsCurrent() {
+        cluster.node(1).keyFloor = 2;
+        cluster.node(2).keyFloor = 2;
+        Reply forged = cluster.prove(cluster.map(1000, List.of(4)), List.of(1, 2), 1);
+        IntStream.of(1, 2).forEach(node -> cluster.node(node).useKey(2));
+        cluster.script = (node, request) -> node == 4 && request instanceof Request.ProveRoutes ? forged : null;
+        Profile old = cluster.profile(3, 4);
+        try (HawserClient fresh = HawserClient.connect(old, PATIENT)) {
+            // Recovery calls need no routes, and leave both seeds connected.
+            IntStream.of(3, 4).forEach(seed -> fresh.call(seed, "status", new byte[0]));
+            assertTrue(assertFails(ErrorCode.UNAVAILABLE,
+                    () -> fresh.withTimeout(Duration.ofSeconds(1)).append("t", "s", event("a"))).getMessage()
+                    .contains("contradict"));
+        }
+        Retirements current = new Retirements(1, 0, Map.of(1, 2L, 2, 2L), Map.of(), Map.of());
+        try (HawserClient fresh = HawserClient.connect(old.withRetirements(current), PATIENT)) {
+            assertEquals(1, fresh.append("t", "s", event("a")).version());
+        }
+        assertFalse(cluster.got(Request.Append.class).contains(4));
+    }
+
+    @Test
+    void aBusyClientSendsNoConfirmationForEachAppend() {
+        client.append("t", "s", event("first"));
+        long began = System.nanoTime();
+        int before = cluster.got(Request.Confirm.class).size();
+        IntStream.range(0, 300).forEach(i -> client.append("t", "s" + i, event("e")));
+        long renewals = 2 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) / (Lease.MILLIS / 2);
+        assertTrue(cluster.got(Request.Confirm.class).size() - before <= 3 * renewals);
+    }
+}
