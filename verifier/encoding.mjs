@@ -2,8 +2,9 @@
 import { createHash } from 'node:crypto';
 
 const NUMBER_LIMIT = 1n << 62n;
+const UTF8 = new TextDecoder('utf-8', { fatal: true, ignoreBOM: true });
 
-/** Why a receipt does not hold. Any other error is a fault of the verifier or of its arguments. */
+/** Why a proof does not hold. Any other error is a fault of the verifier or of its arguments. */
 export class Refusal extends Error {}
 
 export function require(condition, otherwise) {
@@ -12,7 +13,7 @@ export function require(condition, otherwise) {
 
 export function utf8(bytes) {
   try {
-    return new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(bytes);
+    return UTF8.decode(bytes);
   } catch {
     throw new Refusal('text is not UTF-8');
   }
@@ -67,9 +68,19 @@ export class Reader {
     return utf8(this.bytes());
   }
 
-  list(item) {
+  i64() {
+    return this.take(8).readBigInt64BE();
+  }
+
+  list(item, most = NUMBER_LIMIT) {
+    const count = this.number();
+    require(count <= most, 'a list is too long');
+    return this.repeat(count, item);
+  }
+
+  repeat(count, item) {
     const items = [];
-    for (let left = this.number(); left > 0n; left--) items.push(item(this));
+    for (let left = count; left > 0n; left--) items.push(item(this));
     return items;
   }
 

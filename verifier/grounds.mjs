@@ -1,6 +1,6 @@
 // The "Keys and seals", "Checkpoints" and "Grounds" sections of docs/formats.md.
 import { createPublicKey, verify } from 'node:crypto';
-import { H, Reader, number, require, shard } from './encoding.mjs';
+import { H, Reader, number, require, shard, string } from './encoding.mjs';
 import { controlRoster, genesis as readGenesis } from './structures.mjs';
 
 const DIRECTORY = -1n;
@@ -16,9 +16,10 @@ function isSignature(signature, key, digest) {
 export class Grounds {
   #cluster;
   #authorities;
+  #root;
 
-  /** `root` is `{cluster}` or `{authority}`, each 32 bytes. */
   constructor(grounds, root) {
+    this.#root = root;
     const genesis = Reader.whole(grounds.genesis, readGenesis);
     const authority = genesis.authorities[0]?.key;
     const founders = genesis.placements[0]?.generations[0]?.voters;
@@ -26,6 +27,8 @@ export class Grounds {
     this.#cluster = H('hw1.genesis', grounds.genesis);
     require(root.cluster?.equals(this.#cluster) || root.authority?.equals(authority), 'it is from another cluster');
 
+    require(root.authorityKeys.get(0n)?.equals(authority) ?? true,
+      'authority 0 is not the one that the trust root names');
     this.#authorities = [authority];
     for (const succession of grounds.successions) this.#succeed(succession);
 
@@ -36,11 +39,33 @@ export class Grounds {
     this.attestation = grounds.attestation;
   }
 
-  requireCheckpoint(checkpoint) {
-    const { claim } = checkpoint;
+  requireCheckpoint({ claim, seals }) {
+    this.#requireMajority(seals, this.#voters(claim), this.#statement(claim), `the checkpoint of shard ${claim.shard}`);
+  }
+
+  /** The rule for one shard's ends, in the "Exports" section. */
+  requireEnds(claim, challenge, ends) {
+    const what = `the end of shard ${claim.shard}`;
+    const voters = this.#voters(claim);
+    for (const { position, timeMillis, seal } of ends) {
+      const statement = H('hw1.end', this.#cluster, this.attestation.tenantId, string(challenge), number(claim.shard),
+        position.encoded, number(timeMillis));
+      require(voters.includes(seal.signer.node), `${what} is sealed by a node that is not a member`);
+      require(this.#verifies(seal, statement), `a seal on ${what} does not verify`);
+      require(position.index <= claim.position.index,
+        `shard ${claim.shard} ends early: node ${seal.signer.node} held entry ${position.index}`);
+    }
+    this.#requireSigners(ends.map(({ seal }) => seal), voters, what);
+  }
+
+  origin(of) {
+    return H('hw1.origin', this.#cluster, shard(of));
+  }
+
+  #voters(claim) {
     const seats = this.attestation.seats.find((s) => s.shard === claim.shard && s.generation === claim.generation);
     require(seats, "the attestation does not give the members of the checkpoint's generation");
-    this.#requireCheckpointBy(checkpoint, seats.voters, 'the checkpoint');
+    return seats.voters;
   }
 
   entryHash(h) {
@@ -54,6 +79,8 @@ export class Grounds {
       succession.node === 0n && succession.rank === BigInt(epoch) << KEY_EPOCH_BITS
         && this.#enrolledBy(succession, this.#authorities[epoch - 1]),
       `authority ${epoch} is not endorsed by the one before it`);
+    require(this.#root.authorityKeys.get(BigInt(epoch))?.equals(succession.key) ?? true,
+      `authority ${epoch} is not the one that the trust root names`);
     this.#authorities.push(succession.key);
   }
 
@@ -72,19 +99,28 @@ export class Grounds {
       claim.shard === DIRECTORY && claim.generation === current.generation
         && term === last.term && index === last.index && hash.equals(this.entryHash(last)),
       "a handover's checkpoint is for another entry or generation");
-    this.#requireCheckpointBy(checkpoint, current.members, 'a handover');
+    const named = this.#root.directoryMembers.get(roster.target);
+    require(!named || named.join() === roster.incoming.join(), 'a handover is to members that the trust root denies');
+    this.#requireMajority(checkpoint.seals, current.members, this.#statement(claim), 'a handover', Boolean(named));
     require(roster.target > current.generation, 'a handover leads to no later generation');
     return { generation: roster.target, members: roster.incoming };
   }
 
-  #requireCheckpointBy({ claim, seals }, voters, what) {
-    this.#requireMajority(seals, voters, H('hw1.checkpoint', this.#cluster, claim.encoded), what);
+  #statement(claim) {
+    return H('hw1.checkpoint', this.#cluster, claim.encoded);
   }
 
-  #requireMajority(seals, voters, statement, what) {
+  #requireMajority(seals, voters, statement, what, retiredKeysCount = false) {
     require(seals.every((seal) => this.#verifies(seal, statement)), `a seal on ${what} does not verify`);
-    const signed = voters.filter((voter) => seals.some((seal) => seal.signer.node === voter));
-    require(signed.length * 2 > voters.length, `${what} is not sealed by a majority`);
+    this.#requireSigners(seals, voters, what, retiredKeysCount);
+  }
+
+  #requireSigners(seals, voters, what, retiredKeysCount = false) {
+    const areMajority = (some) =>
+      voters.filter((voter) => some.some((seal) => seal.signer.node === voter)).length * 2 > voters.length;
+    require(areMajority(seals), `${what} is not sealed by a majority`);
+    require(retiredKeysCount || areMajority(seals.filter((seal) => !this.#root.isRetired(seal.signer))),
+      `${what} rests on retired keys; if it is honest, the cluster will issue it again`);
   }
 
   #verifies({ signer, signature, turns, path }, statement) {

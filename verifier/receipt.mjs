@@ -1,7 +1,7 @@
 // The "Receipts" section of docs/formats.md.
-import { H, Reader, Refusal, bool, bytes, list, number, require, string, utf8 } from './encoding.mjs';
+import { H, Reader, Refusal, bool, bytes, number, require, string, utf8 } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
-import { proof as readProof } from './structures.mjs';
+import { bodyDigest as digestOf, proof as readProof } from './structures.mjs';
 
 const FIELD_TYPES = new Map(Object.entries({
   format: 'string', tenant: 'string', stream: 'string', version: 'bigint', time_ms: 'bigint', id: 'string',
@@ -9,7 +9,7 @@ const FIELD_TYPES = new Map(Object.entries({
 }));
 const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[^\s:,"{}]+/g;
 
-/** Returns the event and where it was committed, or throws a Refusal. `root` is as for Grounds. */
+/** Returns the event and where it was committed, or throws a Refusal. */
 export function verifyReceipt(file, root) {
   const receipt = readFields(utf8(file).replace(/^\uFEFF/, ''));
   const proof = Reader.whole(base64(receipt.proof), readProof);
@@ -26,8 +26,9 @@ export function verifyReceipt(file, root) {
   const event = H('hw1.event', proof.salt, string(id), string(type), bool(json), bytes(data));
   const firstVersion = version - BigInt(proof.before.length);
   require(firstVersion >= 1n, 'the version is too low');
-  const bodyDigest = H('hw1.body', number(firstVersion), number(receipt.time_ms), attestation.tenantId,
-    string(tenant), string(stream), proof.salt, list([...proof.before, event, ...proof.after]));
+  const bodyDigest = digestOf(
+    { firstVersion, timeMillis: receipt.time_ms, tenantId: attestation.tenantId, tenant, stream, salt: proof.salt },
+    [...proof.before, event, ...proof.after]);
   const ownerTag = H('hw1.owner', attestation.tenantId, number(index));
   require(hash.equals(grounds.entryHash({ shard, term, index, previous: proof.previous, ownerTag, bodyDigest })),
     'the event is not the one that was committed');

@@ -1,5 +1,9 @@
-// The structures of docs/formats.md that a receipt holds. Each function reads one from a Reader.
-import { require } from './encoding.mjs';
+// The structures of docs/formats.md that proofs hold. Each function but the last reads one from a Reader.
+import * as write from './encoding.mjs';
+import { H, require } from './encoding.mjs';
+
+const MAX_MEMBERS = 9n;
+const MAX_EVENTS = 1000n;
 
 const number = (r) => r.number();
 const hash = (r) => r.take(32);
@@ -34,7 +38,7 @@ const enrolment = (r) => ({ node: r.number(), rank: r.number(), key: key(r), sig
 const seal = (r) => ({ signer: enrolment(r), signature: signature(r), turns: r.number(), path: r.list(hash) });
 const position = (r) => ({ term: r.number(), index: r.number(), hash: hash(r) });
 const claim = (r) => ({ shard: r.shard(), position: position(r), generation: r.number() });
-const checkpoint = (r) => ({ claim: r.withEncoding(claim), seals: r.list(seal) });
+const checkpoint = (r) => ({ claim: r.withEncoding(claim), seals: r.list(seal, MAX_MEMBERS) });
 
 const header = (r) => ({
   shard: r.shard(), term: r.number(), index: r.number(), previous: hash(r), ownerTag: hash(r), bodyDigest: hash(r),
@@ -58,10 +62,41 @@ const attestation = (r) => ({
 
 const grounds = (r) => ({
   genesis: r.bytes(), successions: r.list(enrolment), handovers: r.list(handover),
-  attestation: r.withEncoding(attestation), seals: r.list(seal),
+  attestation: r.withEncoding(attestation), seals: r.list(seal, MAX_MEMBERS),
 });
 
 export const proof = (r) => ({
   grounds: grounds(r), checkpoint: checkpoint(r), previous: hash(r), salt: id(r),
   before: r.list(hash), after: r.list(hash),
 });
+
+const end = (r) => ({ position: r.withEncoding(position), timeMillis: r.number(), seal: seal(r) });
+
+export const exportHead = (r, hasEnds) => ({
+  grounds: grounds(r), checkpoints: r.list(checkpoint),
+  ...(hasEnds && { challenge: r.string(), ends: r.list((each) => each.list(end, MAX_MEMBERS)) }),
+});
+
+const event = (r) => ({ id: r.string(), type: r.string(), json: r.bool(), data: r.bytes() });
+
+/** An export holds no control entry in full. */
+function entry(r) {
+  const start = { shard: r.shard(), term: r.number(), index: r.number(), previous: hash(r) };
+  require(r.u8() === 0, 'an entry that is given in full holds no batch');
+  const batch = {
+    firstVersion: r.number(), timeMillis: r.number(), tenantId: id(r), tenant: r.string(), stream: r.string(),
+    salt: id(r), events: r.list((each) => each.withEncoding(event), MAX_EVENTS),
+  };
+  require(batch.firstVersion >= 1n && batch.events.length >= 1, 'a batch has no events, or no first version');
+  return { ...start, batch };
+}
+
+export function page(r) {
+  const count = r.i64();
+  require(count >= 1n, 'a page has no entries');
+  return r.repeat(count, (each) => (each.bool() ? entry(each) : header(each)));
+}
+
+export const bodyDigest = ({ firstVersion, timeMillis, tenantId, tenant, stream, salt }, eventDigests) =>
+  H('hw1.body', write.number(firstVersion), write.number(timeMillis), tenantId, write.string(tenant),
+    write.string(stream), salt, write.list(eventDigests));

@@ -44,7 +44,7 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
 
     public static Profile load(Path path) throws IOException {
         SettingsFile file = new SettingsFile(path, "profile", NAMES);
-        TrustRootFile root = TrustRootFile.read(file);
+        TrustRootFile root = TrustRootFile.read(path, file);
         return new Profile(root.cluster(), file.required("seeds", Profile::seeds),
                 file.atLeastOne("trust", SettingsFile::certificate),
                 new TlsKey(file.required("certificate-key", value -> Der.privateKey(SettingsFile.decode(value))),

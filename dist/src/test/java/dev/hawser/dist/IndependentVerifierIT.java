@@ -3,12 +3,15 @@ package dev.hawser.dist;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.Profile;
+import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.protocol.Shards;
@@ -21,7 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Holds docs/formats.md to the product: the JavaScript verifier, written from that page, judges real receipts. */
+/** Holds docs/formats.md to the product: the JavaScript verifier, written from that page, judges real proofs. */
 class IndependentVerifierIT {
     private static final String STREAM = "konto-ü";
 
@@ -44,6 +47,9 @@ class IndependentVerifierIT {
             hawser.run("shards", "move", "--count", "4").ok();
             hawser.run("node", "remove", "" + cluster.genesis().voters(Shards.DIRECTORY).getFirst()).ok();
             hawser.run("receipt", "acme", STREAM, "2", "--out", "moved.json").ok();
+            hawser.run("export", "acme", "--out", "acme.export", "--challenge", "prüfung 7").ok();
+            Profile profile = Profile.load(cluster.adminProfile());
+            Files.write(dir.resolve("trust.root"), new TrustRootFile(clusterId, profile.retirements()).bytes());
         }
     }
 
@@ -71,9 +77,33 @@ class IndependentVerifierIT {
     }
 
     @Test
-    void theFirstReleasesReceiptsVerify() throws Exception {
+    void bothVerifiersJudgeAlikeUnderACurrentRoot() throws Exception {
+        for (String root : List.of("trust.root", "cluster/admin.profile")) {
+            assertAllRefused(2, verify(root, "first.json rotated.json"));
+            Installed.in(dir).run("verify", "rotated.json", "--trust", root).fails(1, "rests on retired keys");
+            for (String file : List.of("moved.json", "acme.export")) {
+                String known = Installed.in(dir).run("verify", file, "--trust", root).ok().out()
+                        .replaceAll("(?s).*The trust (.*)\\.\n", "$1");
+                assertTrue(known.contains("authorities before 1, removed nodes"), known);
+                assertTrue(verify(root, file).ok().out().contains(known), known);
+            }
+        }
+    }
+
+    @Test
+    void anExportAnswersItsOwnChallengeAlone() throws Exception {
+        String verdict = verify("trust.root", "--challenge 'prüfung 7' acme.export").ok().out();
+        assertTrue(verdict.contains("all 3 events of \"acme\", with none altered or missing"), verdict);
+        assertAllRefused(2, verify("trust.root", "--challenge 'prüfung 8' acme.export moved.json"));
+    }
+
+    @Test
+    void theFirstReleasesProofsVerify() throws Exception {
         String stored = "'" + Path.of("../compat/format-1").toRealPath() + "'";
         assertEquals(4, verify(stored + "/ca.pem", stored + "/*.receipt").ok().out().lines().count());
+        String verdict = verify(stored + "/ca.pem", stored + "/globex.export").ok().out();
+        assertTrue(verdict.contains("cannot show that no shard ends early"), verdict);
+        assertAllRefused(1, verify(stored + "/ca.pem", "--challenge x " + stored + "/globex.export"));
     }
 
     @Test

@@ -7,18 +7,24 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.api.Event;
+import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.FolderAudit;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.quorum.Checkpoint;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,11 +39,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** An auditor's work, offline, on proofs taken before and after the cluster changed its keys and members. */
 class ProofsIT {
     private static final int LARGE_EVENTS = 40;
+    private static final String CHALLENGE = "audit of Łódź";
+    private static final String CURRENT = "cluster/admin.profile";
 
     @TempDir
     static Path dir;
     private static Installed auditor;
     private static String clusterId;
+    private static List<Integer> removed;
 
     @BeforeAll
     static void takeProofsThenStop() throws Exception {
@@ -54,6 +63,7 @@ class ProofsIT {
 
             List<Integer> directory = cluster.genesis().voters(Shards.DIRECTORY);
             hawser.run("node", "remove", "" + directory.get(0)).ok();
+            Files.copy(cluster.adminProfile(), dir.resolve("one-removed.profile"));
             hawser.run("keys", "rotate", "--authority").ok();
             hawser.run("shards", "move", "--count", "2").ok();
             hawser.run("node", "remove", "" + directory.get(1)).ok();
@@ -61,10 +71,15 @@ class ProofsIT {
 
             hawser.run("receipt", "acme", "account", "--id", "inv-1", "--out", "after.json", "--profile",
                     "acme.profile").ok();
-            hawser.run("export", "acme", "--out", "acme.export", "--profile", "acme.profile").ok();
+            hawser.run("export", "acme", "--out", "acme.export", "--profile", "acme.profile", "--challenge", CHALLENGE)
+                    .ok();
             byte[] whole = Files.readAllBytes(dir.resolve("acme.export"));
             Files.write(dir.resolve("resumed.export.partial"), Arrays.copyOf(whole, whole.length / 2));
             hawser.run("export", "acme", "--out", "resumed.export").ok();
+            Files.write(dir.resolve("restarted.export.partial"), Arrays.copyOf(whole, whole.length / 2));
+            hawser.pipe("1", "append", "acme", "late").ok();
+            hawser.run("export", "acme", "--out", "restarted.export", "--challenge", "a later audit").ok();
+            removed = directory.subList(0, 2);
             cluster.stopAll();
         }
     }
@@ -86,13 +101,76 @@ class ProofsIT {
     @Test
     void receiptsVerifyUnderEveryFormOfTheRoot() throws Exception {
         auditor.run("verify", "before.json", "--trust", "root.pem").ok();
-        for (String root : List.of("root.pem", clusterId, "acme.profile", "cluster/node-1/genesis")) {
+        for (String root : List.of("root.pem", "cluster/ca.pem", clusterId, "acme.profile", "one-removed.profile",
+                CURRENT, "cluster/node-1/genesis")) {
             JsonNode verdict = auditor.run("verify", "after.json", "--trust", root, "--json").json();
             assertEquals("inv-1", verdict.get("id").asText());
         }
         Grounds grounds = ReceiptJson.decode(Files.readAllBytes(dir.resolve("after.json"))).proof().grounds();
         assertEquals(1, grounds.successions().size());
         assertTrue(grounds.handovers().size() >= 2);
+    }
+
+    @Test
+    void aCurrentRootRefusesRetiredKeysAndSaysWhichItKnew() throws Exception {
+        auditor.run("verify", "before.json", "--trust", CURRENT).fails(1, "rests on retired keys");
+        JsonNode known = auditor.run("verify", "after.json", "--trust", CURRENT, "--json").json().get("retirements");
+        assertEquals(1, known.get("authority_floor").asInt());
+        assertEquals(Json.MAPPER.valueToTree(removed.stream().sorted().toList()), known.get("removed_nodes"));
+        assertTrue(auditor.run("verify", "before.json", "--trust", "root.pem").ok().out().contains("no retirements"));
+        auditor.run("verify", "acme.export", "--trust", CURRENT).ok();
+    }
+
+    @Test
+    void anExportAnswersItsOwnChallengeAlone() throws Exception {
+        JsonNode verdict = auditor.run("verify", "acme.export", "--trust", CURRENT, "--challenge", CHALLENGE, "--json")
+                .json();
+        assertTrue(verdict.get("complete").asBoolean());
+        assertEquals(CHALLENGE, verdict.get("challenge").asText());
+        auditor.run("verify", "acme.export", "--trust", CURRENT, "--challenge", "x").fails(1, "another challenge");
+        auditor.run("verify", "after.json", "--trust", CURRENT, "--challenge", "x").fails(1, "answers no challenge");
+    }
+
+    @Test
+    void aPartialExportIsNotResumedForAnotherChallenge() throws Exception {
+        assertEquals(LARGE_EVENTS + 3, auditor.run("verify", "restarted.export", "--trust", CURRENT, "--challenge",
+                "a later audit", "--json").json().get("events").asInt());
+    }
+
+    @Test
+    void aShardCannotEndAtAnOldReceiptsCheckpoint() throws Exception {
+        Checkpoint early = ReceiptJson.decode(Files.readAllBytes(dir.resolve("after.json"))).proof().checkpoint();
+        try (InputStream in = Files.newInputStream(dir.resolve("acme.export"));
+                OutputStream out = Files.newOutputStream(dir.resolve("cut.export"))) {
+            ExportHead head = new ExportFile(in, TrustRoot.of(Hash.parse(clusterId))).checker().head();
+            ExportFile.writeHead(out, new ExportHead(head.grounds(), head.checkpoints().stream()
+                    .map(each -> each.claim().shard() == early.claim().shard() ? early : each).toList(),
+                    head.completeness()));
+        }
+        auditor.run("verify", "cut.export", "--trust", "root.pem").fails(1, "the export ends early");
+    }
+
+    @Test
+    void anExportOfTheFirstReleaseVerifiesButIsNotCalledComplete() throws Exception {
+        Path stored = Path.of("../compat/format-1").toRealPath();
+        String export = stored.resolve("globex.export").toString();
+        String root = stored.resolve("ca.pem").toString();
+        assertFalse(auditor.run("verify", export, "--trust", root).ok().out().contains("missing"));
+        assertEquals("false", auditor.run("verify", export, "--trust", root, "--json").json().get("complete").asText());
+        auditor.run("verify", export, "--trust", root, "--challenge", "x").fails(1, "answers no challenge");
+    }
+
+    @Test
+    void aCurrentRootBelievesTheFoldersOfMembersAlone() throws Exception {
+        Profile profile = Profile.load(dir.resolve(CURRENT));
+        TrustRoot root = TrustRoot.of(Hash.parse(clusterId), profile.retirements());
+        for (LocalNode node : LocalCluster.open(dir.resolve("cluster")).nodes()) {
+            if (!removed.contains(node.id())) {
+                assertTrue(FolderAudit.verify(node.data(), root, _ -> {}).entries() > 0);
+            }
+        }
+        auditor.run("verify", "--data", "cluster/node-" + removed.getFirst() + "/data", "--trust", CURRENT)
+                .fails(1, "rests on retired keys");
     }
 
     @Test
@@ -137,7 +215,8 @@ class ProofsIT {
         }
         JsonNode verdict = auditor.run("verify", "after.json", "--trust", "root.pem", "--json").json();
         JsonNode entry = verdict.get("entry");
-        String data = "cluster/node-" + verdict.at("/signers/0") + "/data";
+        String data = "altered-data";
+        auditor.shell("cp -r cluster/node-" + verdict.at("/signers/0") + "/data " + data, new byte[0]).ok();
         auditor.run("verify", "--data", data, "--trust", "root.pem").ok();
         try (Stream<Path> files = Files.walk(dir.resolve(data))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {

@@ -16,12 +16,16 @@ import java.util.List;
 final class ChainAudit {
     private final Membership membership;
     private final Proofs proofs;
+    private final Signers signers;
     private final int shard;
     private Position last;
     private Roster roster;
     private int leader;
+    /** The last index under the seal of a key that the trust root does not know to be retired. */
+    private long confirmed;
 
-    ChainAudit(Membership membership, Proofs proofs, int shard) {
+    ChainAudit(Membership membership, Proofs proofs, Signers signers, int shard) {
+        this.signers = signers;
         this.membership = membership;
         this.proofs = proofs;
         this.shard = shard;
@@ -61,6 +65,12 @@ final class ChainAudit {
                 sealed + " is by node " + run.seal().node() + ", and node " + leader + " led that term");
         require(roster.honours(run.seal()), first, sealed + " is by a key that was retired before it");
         roster = next;
+        confirmed = signers.isRetired(run.seal()) ? confirmed : last.index();
+    }
+
+    /** Retired keys can write any chain, but a later seal by a key in force covers all that is before it. */
+    void finish() {
+        require(confirmed == last.index(), confirmed + 1, FolderAudit.UNCONFIRMED);
     }
 
     private void acceptControl(Control control, Position before) {

@@ -18,6 +18,8 @@ public final class ExportChecker {
     private final ExportHead head;
     private final Hash cluster;
     private final Deque<Claim> unfinished = new ArrayDeque<>();
+    /** The current shard's. */
+    private List<End> ends = List.of();
     private Position last;
     private long entries;
     private long events;
@@ -28,6 +30,7 @@ public final class ExportChecker {
         cluster = head.grounds().cluster();
         head.checkpoints().forEach(checkpoint -> unfinished.add(checkpoint.claim()));
         last = Position.origin(cluster, unfinished.getFirst().shard());
+        enterShard();
         leaveFinishedShards();
     }
 
@@ -117,6 +120,23 @@ public final class ExportChecker {
         }
         last = position;
         entries++;
+        requireEndsAgree();
+    }
+
+    private void enterShard() {
+        last = Position.origin(cluster, unfinished.getFirst().shard());
+        ends = head.ends(head.checkpoints().size() - unfinished.size());
+        requireEndsAgree();
+    }
+
+    /** A long enough chain of another history, such as the one before a restore, must not pass for this one. */
+    private void requireEndsAgree() {
+        for (End end : ends) {
+            if (end.position().index() == last.index() && !end.position().equals(last)) {
+                throw ProofException.at(unfinished.getFirst().shard(), last.index(),
+                        "altered, or the end of a rewritten chain: node " + end.seal().node() + " held another entry");
+            }
+        }
     }
 
     private void leaveFinishedShards() {
@@ -127,7 +147,7 @@ public final class ExportChecker {
                         "altered, or the end of a rewritten chain: its hash is not the one in the checkpoint");
             }
             if (!unfinished.isEmpty()) {
-                last = Position.origin(cluster, unfinished.getFirst().shard());
+                enterShard();
             }
         }
     }

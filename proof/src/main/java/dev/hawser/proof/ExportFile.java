@@ -15,43 +15,44 @@ import org.jspecify.annotations.Nullable;
 /** An export on disk: a first line, then the head and the pages, each behind its length. */
 public final class ExportFile {
     private static final String KIND = "hawser-export-";
-    private static final int FORMAT = 1;
-    private static final byte[] FIRST_LINE = (KIND + FORMAT + "\n").getBytes(StandardCharsets.US_ASCII);
+    private static final int FORMAT = 2;
+    private static final int FIRST_LINE_BYTES = KIND.length() + 2;
     private static final int MAX_PART_BYTES = 16 << 20;
 
     private final InputStream in;
     private final ExportChecker checker;
-    private long checkedBytes = FIRST_LINE.length;
+    private long checkedBytes = FIRST_LINE_BYTES;
 
     /** Reads and verifies the head. */
     public ExportFile(InputStream in, TrustRoot root) throws IOException {
         this.in = in;
         String line = firstLine(in);
         ProofException.require(line.matches(KIND + "[0-9][0-9\n]"), "it is not an export");
-        ProofException.require(line.equals(KIND + FORMAT + "\n"),
-                "the export " + Formats.unreadable(line.substring(KIND.length()).strip(), FORMAT));
+        String format = line.substring(KIND.length()).strip();
+        ProofException.require(format.matches("[1-" + FORMAT + "]"),
+                "the export " + Formats.unreadable(format, FORMAT));
         byte[] head = readPart(how -> new ProofException("its head is damaged: " + how));
         if (head == null) {
             throw new ProofException("the file ends inside its head");
         }
-        checker = new ExportChecker(ExportHead.decode(head), root);
+        checker = new ExportChecker(ExportHead.decode(Integer.parseInt(format), head), root);
         checkedBytes += Integer.BYTES + head.length;
     }
 
     /** Whether a stream, which must support marks, holds an export of any format. */
     public static boolean startsAt(InputStream in) throws IOException {
-        in.mark(FIRST_LINE.length);
+        in.mark(FIRST_LINE_BYTES);
         boolean export = firstLine(in).startsWith(KIND);
         in.reset();
         return export;
     }
 
     private static String firstLine(InputStream in) throws IOException {
-        return new String(in.readNBytes(FIRST_LINE.length), StandardCharsets.US_ASCII);
+        return new String(in.readNBytes(FIRST_LINE_BYTES), StandardCharsets.US_ASCII);
     }
 
     public static void writeHead(OutputStream out, ExportHead head) throws IOException {
-        out.write(FIRST_LINE);
+        out.write((KIND + head.format() + "\n").getBytes(StandardCharsets.US_ASCII));
         writePage(out, head.encode());
     }
 

@@ -5,7 +5,6 @@ import dev.hawser.directory.Genesis;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.gate.Proofs;
-import dev.hawser.protocol.gate.Rejection;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -29,18 +29,25 @@ public final class FolderAudit {
     /** {@code shards} and {@code events} leave out the directory's. */
     public record Summary(Hash cluster, int node, int shards, long entries, long events) {}
 
+    static final String UNCONFIRMED = "from here on it rests on retired keys. If the folder is a copy from before their"
+            + " retirement, check it against a trust root of its time";
+
     private static final int REMEMBERED_SIGNATURES = 1 << 18;
     private static final int MOST_LANES = 8;
     private static final int PROGRESS_EVERY = 64;
 
     private final Directory directory;
     private final Proofs proofs;
+    private final Signers signers;
+    private final DirectoryAudit deltas;
     private final Map<Integer, ChainAudit> chains = new ConcurrentHashMap<>();
     private final LongAdder entries = new LongAdder();
     private final LongAdder events = new LongAdder();
 
-    private FolderAudit(Genesis genesis) {
+    private FolderAudit(Genesis genesis, TrustRoot root) {
         directory = new Directory(genesis);
+        signers = new Signers(root.retirements());
+        deltas = new DirectoryAudit(directory, signers);
         proofs = new Proofs(directory, REMEMBERED_SIGNATURES);
     }
 
@@ -48,12 +55,13 @@ public final class FolderAudit {
     public static Summary verify(Path folder, TrustRoot root, LongConsumer progress) throws IOException {
         Genesis genesis = genesis(folder);
         root.requirePins(genesis);
-        FolderAudit audit = new FolderAudit(genesis);
+        FolderAudit audit = new FolderAudit(genesis, root);
         try (FileDisk disk = FileDisk.openForReading(folder)) {
             FolderScan scan = FolderScan.of(disk);
             ProofException.require(scan.cluster().equals(genesis.cluster()),
                     "its log is from cluster " + scan.cluster());
-            scan.notes().forEach(audit::applyDelta);
+            scan.notes().forEach(
+                    note -> audit.deltas.accept(WireReader.whole(note, in -> Delta.read(genesis.cluster(), in))));
             List<FolderScan.Damage> damage = scan.damage().stream().filter(each -> !each.known()).toList();
             try {
                 scan.forEachRun(Math.min(Runtime.getRuntime().availableProcessors(), MOST_LANES), (run, _) -> {
@@ -72,6 +80,8 @@ public final class FolderAudit {
                         .map(gap -> ProofException.at(gap.getKey(), gap.getValue(), "damaged: " + describe(damage)))
                         .orElseGet(() -> new ProofException(describe(damage)));
             }
+            audit.deltas.finish();
+            new TreeMap<>(audit.chains).values().forEach(ChainAudit::finish);
             int shards = (int) audit.chains.keySet().stream().filter(shard -> shard != Shards.DIRECTORY).count();
             return new Summary(genesis.cluster(), scan.node(), shards, audit.entries.sum(), audit.events.sum());
         } catch (MalformedException e) {
@@ -98,17 +108,8 @@ public final class FolderAudit {
                 + ", fail their checksum";
     }
 
-    private void applyDelta(byte[] note) {
-        Delta delta = WireReader.whole(note, in -> Delta.read(directory.cluster(), in));
-        Rejection rejection = directory.apply(delta).rejection();
-        if (rejection != null || delta.entries().getLast().index() > directory.version()) {
-            throw ProofException.at(Shards.DIRECTORY, directory.version() + 1,
-                    rejection == null ? "missing" : "refused as " + rejection.code());
-        }
-    }
-
     private void accept(Run run) {
-        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, shard)).accept(run);
+        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, signers, shard)).accept(run);
         for (Entry entry : run.entries()) {
             entries.increment();
             if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch batch) {

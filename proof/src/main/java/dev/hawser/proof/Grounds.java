@@ -5,12 +5,9 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.ProofException;
-import dev.hawser.protocol.trust.TrustChain;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -30,23 +27,8 @@ public record Grounds(Genesis genesis, List<Enrolment> successions, List<Handove
 
     /** Throws {@link ProofException} unless the attestation holds, and the members it names signed each checkpoint. */
     public void verify(TrustRoot root, List<Checkpoint> checkpoints) {
-        root.requirePins(genesis);
-        TrustChain chain = new TrustChain(cluster(), genesis.authority().key(), successions, VerifyingKey::verifier);
-        TrustChain.Generation directory = new TrustChain.Generation(0, genesis.voters(Shards.DIRECTORY));
-        for (Handover handover : handovers) {
-            directory = chain.follow(directory, handover);
-        }
-        chain.requireMajority(directory.voters(), seals, attestation.digest(cluster()),
-                "the directory's statement about the tenant");
-        for (Checkpoint checkpoint : checkpoints) {
-            Claim claim = checkpoint.claim();
-            String what = "the checkpoint on shard " + claim.shard() + ", entry " + claim.position().index();
-            List<Integer> voters = attestation.seats().stream()
-                    .filter(seats -> seats.shard() == claim.shard() && seats.generation() == claim.generation())
-                    .findFirst().orElseThrow(() -> new ProofException(what + " is by members that nobody attested"))
-                    .voters();
-            chain.requireMajority(voters, checkpoint.seals(), claim.digest(cluster()), what);
-        }
+        Members members = new Members(this, root);
+        checkpoints.forEach(members::requireSigned);
     }
 
     public WireWriter write(WireWriter out) {

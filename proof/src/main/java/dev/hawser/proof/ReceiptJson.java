@@ -13,7 +13,8 @@ import dev.hawser.wire.Formats;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
@@ -74,15 +75,16 @@ public final class ReceiptJson {
 
     private static ObjectNode parse(byte[] bytes) {
         try {
-            if (JSON.readTree(bytes) instanceof ObjectNode object) {
+            String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            if (JSON.readTree(text.startsWith("\uFEFF") ? text.substring(1) : text) instanceof ObjectNode object) {
                 return object;
             }
         } catch (JsonProcessingException e) {
             throw new ProofException("it is not a receipt or an export: "
                     + (e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ")
                     + e.getOriginalMessage());
-        } catch (IOException e) {
-            throw new ProofException("it is not a receipt or an export: " + e.getMessage());
+        } catch (CharacterCodingException e) {
+            throw new ProofException("it is not a receipt or an export: a receipt must be saved as UTF-8");
         }
         throw new ProofException("it is not a receipt or an export");
     }
@@ -108,10 +110,16 @@ public final class ReceiptJson {
     }
 
     private static byte[] base64(ObjectNode json, String field) {
+        String text = text(json, field);
         try {
-            return Base64.getDecoder().decode(text(json, field));
+            byte[] bytes = Base64.getDecoder().decode(text);
+            // The decoder also takes missing padding and stray bits, and each value has one encoding.
+            if (Base64.getEncoder().encodeToString(bytes).equals(text)) {
+                return bytes;
+            }
         } catch (IllegalArgumentException e) {
-            throw new ProofException("the field \"" + field + "\" must be base64");
+            // Refused below.
         }
+        throw new ProofException("the field \"" + field + "\" must be base64");
     }
 }

@@ -1,21 +1,30 @@
 package dev.hawser.proof;
 
+import dev.hawser.api.Retirements;
 import dev.hawser.directory.Genesis;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ProofException;
 
-/** The one thing that a verifier takes on trust: which cluster it is dealing with. */
+/** What a verifier takes on trust: which cluster it is dealing with, and which of its keys are retired. */
 public sealed interface TrustRoot {
     /** Throws {@link ProofException} if the genesis is another cluster's. */
     void requirePins(Genesis genesis);
 
+    default Retirements retirements() {
+        return Retirements.NONE;
+    }
+
     static TrustRoot of(Hash cluster) {
-        return new ClusterId(cluster);
+        return of(cluster, Retirements.NONE);
+    }
+
+    static TrustRoot of(Hash cluster, Retirements retirements) {
+        return new ClusterId(cluster, retirements);
     }
 
     /** The hash of the genesis. */
-    record ClusterId(Hash cluster) implements TrustRoot {
+    record ClusterId(Hash cluster, Retirements retirements) implements TrustRoot {
         @Override
         public void requirePins(Genesis genesis) {
             ProofException.require(genesis.cluster().equals(cluster),

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.gate.Proofs;
@@ -12,12 +13,13 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ChainAuditTest {
     private final World world = new World(1);
     private final Directory directory = new Directory(world.genesis);
-    private final ChainAudit audit = new ChainAudit(directory, new Proofs(directory), 0);
+    private final ChainAudit audit = new ChainAudit(directory, new Proofs(directory), new Signers(Retirements.NONE), 0);
     private final List<Integer> members = world.genesis.voters(0);
     private final int leader = members.getFirst();
 
@@ -83,6 +85,24 @@ class ChainAuditTest {
         world.appendNeighbour(0);
         assertRefused("shard 0, entry 2: it does not link to the entry before it",
                 sealed(leader, world.appendNeighbour(0)));
+    }
+
+    @Test
+    void aChainMustEndUnderAKeyThatTheRootHasNotRetired() {
+        ChainAudit current = new ChainAudit(directory, new Proofs(directory),
+                new Signers(world.retirements(Map.of(leader, KeyRank.of(0, 2)))), 0);
+        current.accept(opening(Roster.founding(members), members));
+        assertEquals("shard 0, entry 1: " + FolderAudit.UNCONFIRMED,
+                assertThrows(ProofException.class, current::finish).getMessage());
+
+        world.keyEpoch = 2;
+        current.accept(sealed(leader, world.appendNeighbour(0)));
+        current.finish();
+
+        world.keyEpoch = 1;
+        current.accept(sealed(leader, world.appendNeighbour(0)));
+        assertEquals("shard 0, entry 3: " + FolderAudit.UNCONFIRMED,
+                assertThrows(ProofException.class, current::finish).getMessage());
     }
 
     @Test

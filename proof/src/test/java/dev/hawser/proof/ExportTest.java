@@ -130,7 +130,8 @@ class ExportTest {
     @Test
     void refusesAnExportThatLeavesOutAShard() throws IOException {
         assertRefused("it covers shards [0]",
-                World.file(new ExportHead(head.grounds(), head.checkpoints().subList(0, 1)), pages.subList(0, 6)));
+                World.file(new ExportHead(head.grounds(), head.checkpoints().subList(0, 1), head.completeness()),
+                        pages.subList(0, 6)));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.hawser.proof;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
 import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.Genesis;
@@ -44,6 +45,8 @@ import java.util.stream.IntStream;
 /** A made-up cluster of eight nodes whose keys the test holds, with one tenant on both of its shards. */
 final class World {
     static final ShardRange BOTH = new ShardRange(0, 2, 2);
+    static final String CHALLENGE = "audit of Łódź";
+    static final long NOW = 1_700_000_100_000L;
 
     final SplittableRandom random;
     final List<SigningKey> authorities = new ArrayList<>();
@@ -57,6 +60,8 @@ final class World {
     final Map<Integer, List<Entry>> logs = new HashMap<>();
     List<Integer> directoryMembers;
     int directoryGeneration;
+    /** The epoch of the keys that nodes sign with. */
+    int keyEpoch = 1;
 
     World(long seed) {
         random = new SplittableRandom(seed);
@@ -74,7 +79,7 @@ final class World {
     /** A seal by a new key of the node, under the newest authority. */
     Seal seal(int node, Hash statement) {
         SigningKey key = SigningKey.generate(random);
-        long rank = KeyRank.of(authorities.size() - 1, 1);
+        long rank = KeyRank.of(authorities.size() - 1, keyEpoch);
         return new Signer(cluster, Enrolment.issue(cluster, authorities.getLast(), node, rank, key.publicKey()), key)
                 .seal(List.of(Hash.ZERO, statement, cluster)).get(1);
     }
@@ -157,7 +162,28 @@ final class World {
 
     ExportHead head() {
         return new ExportHead(grounds(),
-                BOTH.shards().stream().map(shard -> checkpoint(logs.get(shard).getLast())).toList());
+                BOTH.shards().stream().map(shard -> checkpoint(logs.get(shard).getLast())).toList(),
+                new ExportHead.Completeness(CHALLENGE, BOTH.shards().stream()
+                        .map(shard -> ends(shard, CHALLENGE, genesis.voters(shard).subList(0, 3))).toList()));
+    }
+
+    /** The nodes' answers to a challenge, at the shard's present end. */
+    List<End> ends(int shard, String challenge, List<Integer> nodes) {
+        return nodes.stream().map(node -> new End(end(shard), NOW + node,
+                seal(node, End.statement(cluster, acme, challenge, shard, end(shard), NOW + node)))).toList();
+    }
+
+    /** What a root made now would know, if the older authorities and these keys were retired. */
+    Retirements retirements(Map<Integer, Long> keyFloors) {
+        Map<Integer, List<Integer>> members = new HashMap<>(Map.of(0, genesis.voters(Shards.DIRECTORY)));
+        handovers.forEach(each -> members.put(each.control().roster().target(), each.control().roster().incoming()));
+        int newest = authorities.size() - 1;
+        return new Retirements(100, newest, keyFloors,
+                Map.of(newest, authorities.getLast().publicKey().bits().toString()), members);
+    }
+
+    Retirements removing(List<Integer> nodes) {
+        return retirements(nodes.stream().distinct().collect(Collectors.toMap(node -> node, _ -> KeyRank.NONE_VALID)));
     }
 
     /** The page that holds one entry, as {@code viewer} is shown it. */

@@ -4,11 +4,11 @@ import dev.hawser.cli.CliException;
 import dev.hawser.cli.HawserCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.files.OwnerOnly;
+import dev.hawser.proof.End;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.TrustRoot;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.trust.ProofException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,7 +33,8 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand extends HawserCommand {
     private static final int SYNC_MILLIS = 20;
 
-    record Result(String file, String tenant, long events, long bytes, List<Verdict.Through> through) {}
+    record Result(String file, String tenant, long events, long bytes, List<Verdict.Through> through,
+            @Nullable String challenge) {}
 
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant's name.")
     String tenant = "";
@@ -40,8 +42,16 @@ public final class ExportCommand extends HawserCommand {
     @Option(names = "--out", paramLabel = "FILE", required = true, description = "The file to write.")
     Path out = Path.of("");
 
+    @Option(names = "--challenge", paramLabel = "TEXT", description = "A text that the auditor has just made up. The export proves that it holds all that was acknowledged before the cluster first saw it (default: a random one).")
+    @Nullable
+    String challenge;
+
     @Override
     protected void run() throws IOException, InterruptedException {
+        String problem = challenge == null ? null : End.challengeProblem(challenge);
+        if (problem != null) {
+            throw CliException.usage(problem);
+        }
         if (Files.exists(out)) {
             throw CliException.failed(out + " already exists; choose another --out, or delete it");
         }
@@ -55,26 +65,26 @@ public final class ExportCommand extends HawserCommand {
                     throw CliException.failed("another export is writing " + partial);
                 }
                 OwnerOnly.tighten(partial);
-                checker = write(new Exporter(client, tenant), TrustRoot.of(Hash.parse(client.cluster())), file,
+                checker = write(new Exporter(client, tenant), TrustRoots.ofProfile(profilePath()), file,
                         partial);
                 file.force(true);
             }
         }
         Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
         long bytes = Files.size(out);
-        print(new Result(out.toString(), tenant, checker.events(), bytes, Verdict.through(checker.head())),
+        print(new Result(out.toString(), tenant, checker.events(), bytes, Verdict.through(checker.head()),
+                checker.head().challenge()),
                 "Wrote " + checker.events() + " events to " + out + " (" + bytes + " bytes).");
     }
 
     private ExportChecker write(Exporter exporter, TrustRoot root, FileChannel file, Path partial)
             throws IOException, InterruptedException {
         OutputStream sink = Channels.newOutputStream(file);
-        ExportChecker checker;
-        if (file.size() == 0) {
-            checker = new ExportChecker(exporter.head(), root);
+        ExportChecker checker = file.size() == 0 ? null : resume(root, file, partial);
+        if (checker == null) {
+            checker = new ExportChecker(challenge == null ? exporter.head() : exporter.head(challenge), root);
+            file.truncate(0);
             ExportFile.writeHead(sink, checker.head());
-        } else {
-            checker = resume(root, file, partial);
         }
         long total = checker.head().checkpoints().stream().mapToLong(each -> each.claim().position().index()).sum();
         CompletableFuture<Void> syncing = CompletableFuture.completedFuture(null);
@@ -102,11 +112,17 @@ public final class ExportCommand extends HawserCommand {
         }
     }
 
-    private ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {
+    /** Returns null if what the file has begun would not answer this command's challenge. */
+    private @Nullable ExportChecker resume(TrustRoot root, FileChannel file, Path partial) throws IOException {
         try {
             ExportFile begun = new ExportFile(Channels.newInputStream(file), root);
             if (!begun.checker().head().tenant().tenant().equals(tenant)) {
                 throw new ProofException("it is another tenant's");
+            }
+            String answered = begun.checker().head().challenge();
+            if (answered == null || (challenge != null && !challenge.equals(answered))) {
+                terminal().note("hawser: " + partial + " was not begun for this challenge, so the export starts again");
+                return null;
             }
             terminal().note("hawser: resuming " + partial + ", up to the position at which it began");
             while (begun.checkPage(_ -> {})) {

@@ -4,12 +4,16 @@ import dev.hawser.api.Reply;
 import dev.hawser.cli.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.node.admin.Answers;
 import dev.hawser.node.proofs.ProofCalls;
+import dev.hawser.proof.End;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.ExportPage;
+import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +23,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -55,10 +60,33 @@ public final class Exporter {
         routes = client.routes();
     }
 
+    /** A head for a challenge that nobody has seen. */
     public ExportHead head() throws InterruptedException {
+        return head(UUID.randomUUID().toString());
+    }
+
+    public ExportHead head(String challenge) throws InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                ExportHead head = gatherHead(challenge);
+                head.verify(TrustRoot.of(cluster));
+                return head;
+            } catch (ProofException tooFewEnds) {
+                // Members that are down or catching up give no end, and those of a shard that has moved do not count.
+                pause(deadline, String.valueOf(tooFewEnds.getMessage()));
+            }
+        }
+    }
+
+    private ExportHead gatherHead(String challenge) throws InterruptedException {
         List<Integer> shards = client.locate(calls.tenant()).shards();
+        List<List<End>> ends = new ArrayList<>();
         List<Checkpoint> checkpoints = new ArrayList<>();
         for (List<Integer> some : shards.stream().gather(Gatherers.windowFixed(CHECKPOINTS_AT_ONCE)).toList()) {
+            // Ends come first, so that a fresh checkpoint covers them all.
+            some.stream().map(shard -> ends(shard, challenge)).toList()
+                    .forEach(answers -> ends.add(List.copyOf(answers.join().given().values())));
             Iterator<CompletableFuture<Checkpoint>> asked = some.stream()
                     .map(shard -> atNextReplica(shard, node -> calls.checkpoint(node, shard))).toList().iterator();
             for (int shard : some) {
@@ -66,8 +94,12 @@ public final class Exporter {
             }
         }
         List<Claim> claims = checkpoints.stream().map(Checkpoint::claim).toList();
-        return new ExportHead(atAnyReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)),
-                checkpoints);
+        return ExportHead.of(atAnyReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)), checkpoints,
+                challenge, ends);
+    }
+
+    private CompletableFuture<Answers<End>> ends(int shard, String challenge) {
+        return ProofCalls.fromAll(routes.shards().get(shard), node -> calls.end(node, shard, challenge));
     }
 
     /** The page that starts at an index of the first unfinished shard. Ask in order. */
@@ -129,13 +161,24 @@ public final class Exporter {
                 if (!(e.getCause() instanceof HawserException refused)) {
                     throw new IllegalStateException(e.getCause());
                 }
-                if (!refused.code().isPassing() || System.nanoTime() > deadline) {
-                    throw CliException.failed(refused.getMessage() + "; run the command again to go on");
+                if (!refused.code().isPassing()) {
+                    throw givenUp(String.valueOf(refused.getMessage()));
                 }
-                Thread.sleep(50);
-                routes = client.routes();
+                pause(deadline, String.valueOf(refused.getMessage()));
             }
         }
+    }
+
+    private void pause(long deadline, String trouble) throws InterruptedException {
+        if (System.nanoTime() > deadline) {
+            throw givenUp(trouble);
+        }
+        Thread.sleep(50);
+        routes = client.routes();
+    }
+
+    private static CliException givenUp(String trouble) {
+        return CliException.failed(trouble + "; run the command again to go on");
     }
 
     private <T> CompletableFuture<T> atNextReplica(int shard, IntFunction<CompletableFuture<T>> call) {

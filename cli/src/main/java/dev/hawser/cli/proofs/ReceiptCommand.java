@@ -6,8 +6,6 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
-import dev.hawser.proof.TrustRoot;
-import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -49,7 +47,7 @@ public final class ReceiptCommand extends HawserCommand {
                     ? client.receipt(tenant, stream, Objects.requireNonNull(version))
                     : client.receipt(tenant, stream, id);
             Receipt receipt = ReceiptJson.decode(text.getBytes(StandardCharsets.UTF_8));
-            receipt.verify(TrustRoot.of(Hash.parse(client.cluster())));
+            receipt.verify(TrustRoots.ofProfile(profilePath()));
             if (out == null) {
                 terminal().println(text);
             } else {

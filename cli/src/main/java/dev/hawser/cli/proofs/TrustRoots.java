@@ -2,6 +2,7 @@ package dev.hawser.cli.proofs;
 
 import dev.hawser.cli.CliException;
 import dev.hawser.client.Profile;
+import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.directory.Genesis;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
@@ -19,10 +20,12 @@ import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Makes a trust root of whatever a user has: the cluster's id, its {@code ca.pem}, its genesis or any profile. */
+/** Makes a trust root of whatever a user has: {@code trust.root}, a profile, {@code ca.pem}, the genesis or the id. */
 final class TrustRoots {
-    private static final String FORMS = "give the cluster's ca.pem, its genesis file, a profile or the cluster's id";
+    private static final String FORMS = "give the cluster's trust.root, a profile, its ca.pem, its genesis file or its id";
     private static final Pattern FIRST_AUTHORITY = Pattern.compile("CN=Hawser authority 0,OU=([0-9a-f]{64})");
+    private static final Pattern CLUSTER_REMARK = Pattern.compile("# Hawser cluster ([0-9a-f]{64})");
+    private static final Pattern CLUSTER_SETTING = Pattern.compile("cluster *= *[0-9a-f]{64}");
     private static final int MAX_BYTES = 16 << 20;
 
     private TrustRoots() {}
@@ -39,16 +42,28 @@ final class TrustRoots {
         String text = new String(bytes, StandardCharsets.ISO_8859_1);
         int pem = text.indexOf("-----BEGIN CERTIFICATE");
         if (pem >= 0) {
-            return firstAuthority(file, Arrays.copyOfRange(bytes, pem, bytes.length));
+            Matcher remark = CLUSTER_REMARK.matcher(text);
+            return remark.find()
+                    ? TrustRoot.of(Hash.parse(remark.group(1)))
+                    : firstAuthority(file, Arrays.copyOfRange(bytes, pem, bytes.length));
         }
         if (text.contains("certificate-key")) {
-            return TrustRoot.of(Hash.parse(Profile.load(file).cluster()));
+            return ofProfile(file);
+        }
+        if (CLUSTER_SETTING.matcher(text).find()) {
+            TrustRootFile root = TrustRootFile.load(file);
+            return TrustRoot.of(Hash.parse(root.cluster()), root.retirements());
         }
         try {
             return TrustRoot.of(Genesis.decode(bytes).cluster());
         } catch (MalformedException e) {
             throw CliException.usage(file + " is not a trust root: " + FORMS);
         }
+    }
+
+    static TrustRoot ofProfile(Path file) throws IOException {
+        Profile profile = Profile.load(file);
+        return TrustRoot.of(Hash.parse(profile.cluster()), profile.retirements());
     }
 
     private static TrustRoot firstAuthority(Path file, byte[] pem) {

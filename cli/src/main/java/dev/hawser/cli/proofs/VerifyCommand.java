@@ -7,6 +7,7 @@ import dev.hawser.cli.Terminal;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;
+import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.FolderAudit;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -40,9 +42,13 @@ public final class VerifyCommand extends HawserCommand {
     @Nullable
     Path data;
 
-    @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's ca.pem, its genesis file, a profile or its id (default: the profile).")
+    @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's trust.root or a profile, which know of retired keys; or its ca.pem, genesis file or id, which do not (default: the profile).")
     @Nullable
     String trust;
+
+    @Option(names = "--challenge", paramLabel = "TEXT", description = "Require an export that was made with this challenge.")
+    @Nullable
+    String challenge;
 
     @Option(names = "--events", description = "If FILE verifies, print its events as lines of JSON.")
     boolean events;
@@ -51,6 +57,9 @@ public final class VerifyCommand extends HawserCommand {
     protected void run() throws IOException {
         if ((file == null) == (data == null) || (events && file == null)) {
             throw CliException.usage("name either a FILE, with or without --events, or a folder with --data");
+        }
+        if (challenge != null && file == null) {
+            throw CliException.usage("--challenge is for an export, not a folder");
         }
         if (trust == null && !hasProfile()) {
             throw CliException.usage("say which cluster to trust, with --trust ROOT (see 'hawser verify --help')");
@@ -79,6 +88,7 @@ public final class VerifyCommand extends HawserCommand {
             if (ExportFile.startsAt(in)) {
                 verifyExport(path, new ExportFile(in, root), root);
             } else {
+                ProofException.require(challenge == null, "it is not an export, so it answers no challenge");
                 verifyReceipt(ReceiptJson.decode(in.readNBytes(MAX_RECEIPT_BYTES)), root);
             }
         }
@@ -90,7 +100,7 @@ public final class VerifyCommand extends HawserCommand {
         List<Integer> signers = receipt.proof().checkpoint().seals().stream().map(Seal::node).sorted().toList();
         String cluster = receipt.proof().grounds().cluster().toString();
         report(new Verdict.OfReceipt(true, "receipt", cluster, receipt.tenant(), receipt.stream(), receipt.version(),
-                receipt.event().id(), entry, signers),
+                receipt.event().id(), entry, signers, Verdict.Known.of(root)), root,
                 "Verified: event " + receipt.event().id() + " is version " + receipt.version() + " of "
                         + receipt.tenant() + "/" + receipt.stream() + ", committed as entry " + entry.index()
                         + " of shard " + entry.shard() + " and signed by nodes " + signers + ".");
@@ -105,28 +115,40 @@ public final class VerifyCommand extends HawserCommand {
             throw CliException.usage("--events reads an export twice, so it needs a file and not a pipe");
         }
         ExportChecker checker = export.checker();
+        if (challenge != null) {
+            checker.head().requireChallenge(challenge);
+        }
         while (export.checkPage(_ -> {})) {
             terminal().progress("checked " + checker.entries() + " entries");
         }
         checker.finish();
         String tenant = checker.head().tenant().tenant();
         List<Verdict.Through> through = Verdict.through(checker.head());
+        ExportHead.Completeness completeness = checker.head().completeness();
+        String ends = through.stream().map(each -> "entry " + each.index() + " of shard " + each.shard())
+                .collect(Collectors.joining(", "));
         report(new Verdict.OfExport(true, "export", checker.head().grounds().cluster().toString(), tenant,
-                checker.events(), through),
-                "Verified: all " + checker.events() + " events of " + tenant
-                        + ", with none altered or missing, through "
-                        + through.stream().map(each -> "entry " + each.index() + " of shard " + each.shard())
-                                .collect(Collectors.joining(", "))
-                        + ".");
+                checker.events(), through, completeness != null, checker.head().challenge(),
+                completeness == null ? null : completeness.asOfMillis(), Verdict.Known.of(root)), root,
+                completeness == null
+                        ? "Verified: " + checker.events() + " events of " + tenant + ", unaltered, through " + ends
+                                + ". An export of format 1 cannot show that no shard ends early; export again for that."
+                        : "Verified: all " + checker.events() + " events of " + tenant
+                                + ", with none altered or missing, as of "
+                                + Instant.ofEpochMilli(completeness.asOfMillis())
+                                + ", when the cluster saw the challenge \""
+                                + completeness.challenge() + "\"; through " + ends + ".");
         if (events) {
-            printEvents(path, root);
+            printEvents(path, root, checker.head());
         }
     }
 
     /** A second pass, so that nothing is printed from a file that turns out to be bad. */
-    private void printEvents(Path path, TrustRoot root) throws IOException {
+    private void printEvents(Path path, TrustRoot root, ExportHead verified) throws IOException {
         try (InputStream in = Files.newInputStream(path)) {
             ExportFile export = new ExportFile(in, root);
+            ProofException.require(Verdict.through(export.checker().head()).equals(Verdict.through(verified)),
+                    "it was replaced while it was read");
             while (export.checkPage(this::printEvents)) {
                 terminal().flush();
             }
@@ -149,16 +171,17 @@ public final class VerifyCommand extends HawserCommand {
         FolderAudit.Summary found = FolderAudit.verify(folder, root,
                 entries -> terminal().progress("checked " + entries + " entries"));
         report(new Verdict.OfData(true, "data", found.cluster().toString(), found.node(), found.shards(),
-                found.entries(), found.events()),
+                found.entries(), found.events(), Verdict.Known.of(root)), root,
                 "Verified: node " + found.node() + " holds " + found.entries() + " entries with " + found.events()
                         + " events in " + found.shards() + " shards; every link, seal and election holds.");
     }
 
-    private void report(Verdict verdict, String text) {
+    private void report(Verdict verdict, TrustRoot root, String finding) {
+        String text = Terminal.printable(finding) + "\n" + Verdict.Known.of(root).describe();
         if (events) {
-            terminal().note(Terminal.printable(text));
+            terminal().note(text);
         } else {
-            print(verdict, Terminal.printable(text));
+            print(verdict, text);
         }
     }
 }

@@ -175,9 +175,9 @@ class StoredClusterTest {
         cluster.refused("verify " + newer, "the receipt " + NEWER);
 
         byte[] export = Files.readAllBytes(STORED.resolve("globex.export"));
-        export["hawser-export-".length()] = '2';
+        export["hawser-export-".length()] = '3';
         Files.write(newer, export);
-        cluster.refused("verify " + newer, "the export " + NEWER);
+        cluster.refused("verify " + newer, "the export is in format 3, and this version of Hawser reads format 2");
     }
 
     /** Each cursor gives the appends of its feed that came after it, and no others. */

@@ -26,20 +26,22 @@ public record TrustRootFile(String cluster, Retirements retirements) {
     private static final String REMOVED = "removed";
 
     public static TrustRootFile load(Path path) throws IOException {
-        return read(new SettingsFile(path, "trust root", SETTINGS));
+        return read(path, new SettingsFile(path, "trust root", SETTINGS));
     }
 
-    public static TrustRootFile read(SettingsFile file) throws IOException {
+    public static TrustRootFile read(Path path, SettingsFile file) throws IOException {
         String cluster = file.required("cluster", value -> hex(value, "a cluster id"));
         Retirements known = new Retirements(file.optional("directory-version", value -> number(value, 18), 0L),
                 file.optional("authority-floor", value -> (int) number(value, 7), 0),
                 table(file, "key-floor", rank -> rank.equals(REMOVED) ? KeyRank.NONE_VALID : number(rank, 18)),
                 table(file, "authority-key", key -> hex(key, "a key")), table(file, "directory-members",
                         nodes -> Stream.of(nodes.split(" +")).map(node -> (int) number(node, 9)).toList()));
-        if (!known.equals(Retirements.NONE)) {
-            // Floors alone would let a retired authority name a successor of its own.
-            file.atLeastOne("authority-key", Function.identity());
-            file.atLeastOne("directory-members", Function.identity());
+        // Floors alone would let a retired authority name a successor of its own, and retired members theirs.
+        if (!known.equals(Retirements.NONE)
+                && !(known.authorityKeys().containsKey(known.authorityFloor())
+                        && known.directoryMembers().containsKey(0))) {
+            throw new IOException(path + " is incomplete: it lacks \"authority-key = " + known.authorityFloor()
+                    + " ...\" or \"directory-members = 0 ...\"");
         }
         return new TrustRootFile(cluster, known);
     }
@@ -59,11 +61,12 @@ public record TrustRootFile(String cluster, Retirements retirements) {
         }
         List<String> lines = new ArrayList<>(
                 List.of("directory-version = " + known.version(), "authority-floor = " + known.authorityFloor()));
+        new TreeMap<>(known.keyFloors()).forEach((node, floor) -> lines
+                .add("key-floor = " + node + " " + (floor == KeyRank.NONE_VALID ? REMOVED : floor.toString())));
+        // Last, since they are required: a file that is cut short is refused, and does not just know less.
         new TreeMap<>(known.authorityKeys()).forEach((epoch, key) -> lines.add("authority-key = " + epoch + " " + key));
         new TreeMap<>(known.directoryMembers()).forEach((generation, nodes) -> lines.add("directory-members = "
                 + generation + " " + nodes.stream().map(String::valueOf).collect(Collectors.joining(" "))));
-        new TreeMap<>(known.keyFloors()).forEach((node, floor) -> lines
-                .add("key-floor = " + node + " " + (floor == KeyRank.NONE_VALID ? REMOVED : floor.toString())));
         return lines;
     }
 

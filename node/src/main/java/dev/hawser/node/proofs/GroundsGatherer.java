@@ -8,23 +8,23 @@ import dev.hawser.proof.Attestation;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 
 /** Collects a tenant's {@link Grounds}: the directory members' seals, and the proof of who those members are. */
 final class GroundsGatherer {
     private final Directory directory;
+    private final Proofs proofs;
 
     GroundsGatherer(Directory directory) {
         this.directory = directory;
+        proofs = new Proofs(directory);
     }
 
     Attestation attestation(Tenant tenant, List<Claim> claims) {
@@ -35,10 +35,10 @@ final class GroundsGatherer {
         return attestation;
     }
 
-    Grounds gather(ProofCalls caller, Tenant tenant, List<Claim> claims) throws InterruptedException {
+    Grounds gather(ProofCalls caller, Tenant tenant, List<Claim> claims) {
         Attestation attestation = attestation(tenant, claims);
         Placement placement = directory.topology().placement(Shards.DIRECTORY);
-        List<Seal> seals = majority(caller, placement.current(), claims);
+        List<Seal> seals = seals(caller, placement.current(), claims, attestation.digest(directory.cluster()));
         Grounds grounds = new Grounds(directory.genesis(), directory.successions(), handovers(placement.settled()),
                 attestation, seals);
         requireHolds(() -> grounds.verify(TrustRoot.of(directory.cluster()), List.of()));
@@ -54,22 +54,20 @@ final class GroundsGatherer {
         }
     }
 
-    private static List<Seal> majority(ProofCalls caller, List<Integer> voters, List<Claim> claims)
-            throws InterruptedException {
-        BlockingQueue<Optional<Seal>> answers = new LinkedBlockingQueue<>();
+    private List<Seal> seals(ProofCalls caller, List<Integer> voters, List<Claim> claims, Hash statement) {
         ProofCalls brief = new ProofCalls(caller.client().withTimeout(Duration.ofSeconds(3)), caller.tenant());
-        for (int voter : voters) {
-            var _ = brief.attest(voter, claims).whenComplete((seal, _) -> answers.add(Optional.ofNullable(seal)));
+        List<Seal> seals = List
+                .copyOf(ProofCalls.fromAll(voters, voter -> brief.attest(voter, claims).thenApply(seal -> {
+                    ProofException.require(
+                            seal.node() == voter && proofs.verifies(seal, statement) && !proofs.isRetired(seal),
+                            "its seal does not hold");
+                    return seal;
+                })).join().given().values());
+        if (seals.size() < Shards.majority(voters.size())) {
+            throw ProofOperations.refusal(ErrorCode.UNAVAILABLE,
+                    "only " + seals.size() + " of the directory's members " + voters + " answered");
         }
-        List<Seal> seals = new ArrayList<>();
-        for (int i = 0; i < voters.size(); i++) {
-            answers.take().ifPresent(seals::add);
-            if (seals.size() >= Shards.majority(voters.size())) {
-                return seals;
-            }
-        }
-        throw ProofOperations.refusal(ErrorCode.UNAVAILABLE,
-                "only " + seals.size() + " of the directory's members " + voters + " answered");
+        return seals;
     }
 
     private List<Handover> handovers(int generation) {

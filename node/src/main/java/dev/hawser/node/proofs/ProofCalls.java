@@ -2,16 +2,21 @@ package dev.hawser.node.proofs;
 
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
+import dev.hawser.node.admin.Answers;
+import dev.hawser.proof.End;
 import dev.hawser.proof.Grounds;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@link ProofOperations}. Each call needs a credential that may read the tenant. */
@@ -20,6 +25,19 @@ public record ProofCalls(HawserClient client, String tenant) {
     static final String GROUNDS = "proof-grounds";
     public static final String ATTEST = "proof-attest";
     static final String PAGE = "proof-page";
+    static final String END = "proof-end";
+    private static final Duration LATECOMERS = Duration.ofMillis(250);
+
+    /** Asks members to sign. A proof that more than a majority signed outlives some of their keys, so it waits briefly. */
+    public static <T> CompletableFuture<Answers<T>> fromAll(List<Integer> members,
+            IntFunction<CompletableFuture<T>> ask) {
+        return Answers.until(members, ask, given -> given.size() >= Shards.majority(members.size()), LATECOMERS);
+    }
+
+    /** At a replica of the shard: its answer to an export's challenge. */
+    public CompletableFuture<End> end(int node, int shard, String challenge) {
+        return call(node, END, request().number(shard).string(challenge), End::read);
+    }
 
     /** The tenant that a call asks for proofs about, or null if it is another kind of call, or is malformed. */
     public static @Nullable String tenantOf(Request.Call call) {

@@ -13,6 +13,7 @@ import dev.hawser.directory.Tenant;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.RefusedException;
 import dev.hawser.node.Operations;
+import dev.hawser.proof.End;
 import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.Receipt;
@@ -22,6 +23,7 @@ import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
@@ -32,6 +34,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -63,7 +66,8 @@ public final class ProofOperations {
     public static void register(Operations operations, Engine engine, HawserClient client) {
         ProofOperations proofs = new ProofOperations(engine, client);
         Map.<String, Operation>of(Request.Call.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
-                ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page)
+                ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page,
+                ProofCalls.END, proofs::end)
                 .forEach((name, operation) -> operations.registerBlocking(name,
                         operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
     }
@@ -90,8 +94,8 @@ public final class ProofOperations {
         long version = in.number();
         String id = in.optional(WireReader::string);
         int shard = tenant.shards().shardOf(stream);
-        // After a fresh checkpoint, an event that is not here is not anywhere.
-        checkpoint(shard, 0);
+        // After a fresh commit, an event that is not here is not anywhere.
+        freshCommit(shard);
         Id128 streamKey = Draft.streamKey(tenant.id(), stream);
         long index = id == null
                 ? engine.store().findVersion(shard, streamKey, version)
@@ -99,7 +103,7 @@ public final class ProofOperations {
         Entry entry = index == 0 ? null : engine.store().entry(shard, index);
         if (entry == null || !(entry.body() instanceof Batch batch)) {
             // A replica that has left since also finds nothing, and this refuses in that case.
-            checkpoint(shard, 0);
+            freshCommit(shard);
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + version : "event with that id"));
         }
@@ -117,6 +121,23 @@ public final class ProofOperations {
     private byte[] checkpoint(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
         WireWriter out = new WireWriter();
         checkpoint(own(tenant, in.smallNumber()), 0).write(out);
+        return out.toBytes();
+    }
+
+    private byte[] end(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        int shard = own(tenant, in.smallNumber());
+        String challenge = in.string();
+        String problem = End.challengeProblem(challenge);
+        if (problem != null) {
+            throw refusal(ErrorCode.BAD_REQUEST, problem);
+        }
+        // The time is taken first, so that the position covers all that was acknowledged before it.
+        long now = System.currentTimeMillis();
+        Position position = freshCommit(shard);
+        WireWriter out = new WireWriter();
+        new End(position, now,
+                engine.signer().seal(End.statement(directory.cluster(), tenant.id(), challenge, shard, position, now)))
+                .write(out);
         return out.toBytes();
     }
 
@@ -156,12 +177,20 @@ public final class ProofOperations {
     }
 
     private Checkpoint checkpoint(int shard, long index) throws InterruptedException {
+        return fromMajority(shard, engine.checkpoint(shard, index));
+    }
+
+    private Position freshCommit(int shard) throws InterruptedException {
+        return fromMajority(shard, engine.freshCommit(shard));
+    }
+
+    private static <T> T fromMajority(int shard, Future<T> asked) throws InterruptedException {
         try {
-            return engine.checkpoint(shard, index).get(CHECKPOINT_SECONDS, TimeUnit.SECONDS);
+            return asked.get(CHECKPOINT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException e) {
             throw e.getCause() instanceof RefusedException refused
                     ? refused
-                    : refusal(ErrorCode.UNAVAILABLE, "no majority of shard " + shard + " signed a checkpoint");
+                    : refusal(ErrorCode.UNAVAILABLE, "no majority of shard " + shard + " answered");
         }
     }
 

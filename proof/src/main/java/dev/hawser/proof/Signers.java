@@ -1,0 +1,51 @@
+package dev.hawser.proof;
+
+import dev.hawser.api.Retirements;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.trust.ProofException;
+import java.util.List;
+
+/**
+ * Judges signers by the retirements that a trust root knows. A seal does not say when it was made, so a retired key's
+ * counts for nothing, whatever it is on.
+ */
+record Signers(Retirements known) {
+    boolean isRetired(Seal seal) {
+        return seal.signer().rank() < known.keyFloor(seal.node());
+    }
+
+    /** Whether keys in force are a majority. The signatures are for the caller to check. */
+    boolean areMajority(List<Integer> voters, List<Seal> seals) {
+        return seals.stream().filter(seal -> !isRetired(seal)).map(Seal::node).distinct().filter(voters::contains)
+                .count() >= Shards.majority(voters.size());
+    }
+
+    void requireMajority(List<Integer> voters, List<Seal> seals, String what) {
+        if (!areMajority(voters, seals)) {
+            throw new ProofException(what + " rests on retired keys of nodes "
+                    + seals.stream().filter(this::isRetired).map(Seal::node).distinct().sorted().toList()
+                    + ". If it is honest, the cluster will issue it again");
+        }
+    }
+
+    /** A retired authority can still sign a successor of its own, so the root names those in force. */
+    void requireAuthorities(List<VerifyingKey> byEpoch) {
+        known.authorityKeys().forEach((epoch, key) -> ProofException.require(
+                epoch >= byEpoch.size() || byEpoch.get(epoch).bits().equals(Hash.parse(key)),
+                "its authority " + epoch + " is not the one that the trust root names"));
+    }
+
+    /**
+     * Whether the root itself gives this generation of the directory, so that it does not matter who handed over to it.
+     * Throws {@link ProofException} if the root gives other members.
+     */
+    boolean rootNames(int generation, List<Integer> voters) {
+        List<Integer> named = known.directoryMembers().get(generation);
+        ProofException.require(named == null || named.equals(voters), "it gives the directory's generation "
+                + generation + " the members " + voters + ", and the trust root says " + named);
+        return named != null;
+    }
+}

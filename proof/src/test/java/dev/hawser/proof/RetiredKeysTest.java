@@ -1,0 +1,148 @@
+package dev.hawser.proof;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.trust.ProofException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whoever kept retired keys can sign anything with them. Both verifiers judge each case. */
+class RetiredKeysTest {
+    private static final List<Integer> NEWCOMERS = List.of(11, 12, 13);
+    private static final List<Integer> INVENTED = List.of(21, 22, 23);
+
+    private final World world = new World(1);
+    private final Entry entry = world.append("account", 1, Event.json("inv-1", "Invoiced", "120"));
+    private final List<Integer> members = world.genesis.voters(entry.shard());
+    private final List<Integer> founders = world.directoryMembers;
+    private Verifiers verifiers;
+
+    @BeforeEach
+    void start(@TempDir Path dir) {
+        verifiers = new Verifiers(dir, world.cluster);
+    }
+
+    /** A receipt that says the shard is on {@code seats}, all of which sign it, as does all of the directory. */
+    private byte[] receipt(List<Integer> seats) {
+        return ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry, 0, seats),
+                world.grounds(List.of(new Attestation.Seats(entry.shard(), 0, seats)), world.directoryMembers)));
+    }
+
+    private void assertOnlyAnOldRootBelieves(String reason, Retirements current, byte[] file) throws Exception {
+        verifiers.assertHolds(Retirements.NONE, file);
+        verifiers.assertRefused(reason, current, file);
+    }
+
+    @Test
+    void aReceiptOutlivesAnyMinorityOfItsSigners() throws Exception {
+        byte[] receipt = receipt(members);
+        verifiers.assertHolds(world.removing(members.subList(0, 2)), receipt);
+        verifiers.assertHolds(world.removing(founders.subList(3, 5)), receipt);
+        verifiers.assertRefused("rests on retired keys", world.removing(members.subList(0, 3)), receipt);
+    }
+
+    @Test
+    void removedDirectoryMembersCannotAttest() throws Exception {
+        assertOnlyAnOldRootBelieves("statement about the tenant rests on retired keys",
+                world.removing(founders.subList(0, 3)), receipt(INVENTED));
+    }
+
+    @Test
+    void removedMembersOfAShardCannotSignUnderAnHonestAttestation() throws Exception {
+        assertOnlyAnOldRootBelieves("entry 1 rests on retired keys of nodes [11, 12]", world.removing(List.of(11, 12)),
+                receipt(NEWCOMERS));
+    }
+
+    @Test
+    void rotatedKeysCountForNothingAndTheirSuccessorsDo() throws Exception {
+        Retirements rotated = world.retirements(
+                IntStream.rangeClosed(1, 8).boxed().collect(Collectors.toMap(node -> node, _ -> KeyRank.of(0, 2))));
+        assertOnlyAnOldRootBelieves("rests on retired keys", rotated, receipt(members));
+        world.keyEpoch = 2;
+        verifiers.assertHolds(rotated, receipt(members));
+    }
+
+    @Test
+    void aRetiredAuthorityCanEnrolNobody() throws Exception {
+        world.keyEpoch = KeyRank.MAX_EPOCH;
+        byte[] forged = receipt(INVENTED);
+        world.rotateAuthority();
+        assertOnlyAnOldRootBelieves("rests on retired keys", world.retirements(Map.of()), forged);
+        verifiers.assertHolds(world.retirements(Map.of()), receipt(members));
+    }
+
+    @Test
+    void aRetiredAuthorityCannotNameASuccessorOfItsOwn() throws Exception {
+        world.rotateAuthority();
+        Retirements current = world.retirements(Map.of());
+        world.authorities.removeLast();
+        world.successions.clear();
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            world.rotateAuthority();
+            assertOnlyAnOldRootBelieves("authority 1 is not the one that the trust root names", current,
+                    receipt(members));
+        }
+    }
+
+    @Test
+    void removedDirectoryMembersCannotNameSuccessorsOfTheirOwn() throws Exception {
+        List<Integer> removed = founders.subList(0, 3);
+        Retirements beforeTheMove = world.removing(removed);
+        world.moveDirectory(NEWCOMERS, removed);
+        Retirements current = world.removing(removed);
+        verifiers.assertHolds(current, receipt(NEWCOMERS));
+
+        world.handovers.clear();
+        world.directoryGeneration = 0;
+        world.directoryMembers = founders;
+        world.moveDirectory(INVENTED, removed);
+        assertOnlyAnOldRootBelieves("and the trust root says [11, 12, 13]", current, receipt(INVENTED));
+        verifiers.assertRefused("handover to directory generation 1 rests on retired keys", beforeTheMove,
+                receipt(INVENTED));
+    }
+
+    @Test
+    void aRootFollowsRotationsAndMovesThatAreNewerThanItself() throws Exception {
+        Retirements earlier = world.removing(founders.subList(0, 1));
+        world.rotateAuthority();
+        world.moveDirectory(NEWCOMERS, founders.subList(1, 4));
+        verifiers.assertHolds(earlier, receipt(NEWCOMERS));
+    }
+
+    private Delta nextDelta(List<Integer> signers) {
+        Entry order = world.add(Shards.DIRECTORY, world.batch(Id128.ZERO, "", "", 1, Event.json("o", "", "1")));
+        return new Delta(List.of(order), world.checkpoint(order, 0, signers));
+    }
+
+    @Test
+    void aFoldersDirectoryMustEndUnderKeysInForce() {
+        DirectoryAudit audit = new DirectoryAudit(new Directory(world.genesis),
+                new Signers(world.removing(founders.subList(0, 1))));
+        audit.accept(nextDelta(founders.subList(0, 3)));
+        assertThrows(ProofException.class, audit::finish);
+
+        Delta honest = nextDelta(founders.subList(1, 4));
+        audit.accept(honest);
+        audit.finish();
+
+        audit.accept(nextDelta(founders.subList(0, 3)));
+        audit.accept(honest);
+        assertEquals("the directory, entry 3: " + FolderAudit.UNCONFIRMED,
+                assertThrows(ProofException.class, audit::finish).getMessage());
+    }
+}
