@@ -18,7 +18,7 @@ inside an HTTP header of 64 KiB. Sizes are calculated, for shards of up to eight
 
 | Option | Over 4,096 shards | Verdict |
 |---|---|---|
-| The entry's term | about 35 KB | A copy that is put back elects its leaders in the same terms again. |
+| The entry's term | 38 KB | A copy that is put back elects its leaders in the same terms again. |
 | One digest of all shards' hashes | 33 KB | Only all shards together can check it, so one dead shard would stop every reader. |
 | 64 bits of each hash | 76 KB | Does not fit. |
 | **32 bits of each hash** | 55 KB | Each shard checks its own. One wrong history in four billion passes. |
@@ -78,6 +78,9 @@ stays. HTTP and the command can tell, and give the empty page.
 An `EventSource` retries a broken connection or an ended stream, but no status other than 200. So a passing fault is a stream
 with one comment. We left out `retry:` and an event of our own, because simple parsers take every field for a message, and
 0.1.0 tells readers to stop at `problem`. A 429 stays a 429 for callers that are plainly no `EventSource`.
+
+We tried headless Chromium, behind a proxy that adds the key, while three nodes stopped and one came back 18 s before the
+others. With 0.1.0 it got a 503, closed, and missed the next event. Now it reconnected until it had that event, with no repeat.
 
 ## Threads
 
