@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HawserClient implements AutoCloseable {
     private final Lanes lanes;
+    private final ClientThreads scheduler;
     private final String key;
     private final long timeoutNanos;
     private final int node;
 
-    private HawserClient(Lanes lanes, String key, long timeoutNanos, int node) {
+    private HawserClient(Lanes lanes, ClientThreads scheduler, String key, long timeoutNanos, int node) {
         this.lanes = lanes;
+        this.scheduler = scheduler;
         this.key = key;
         this.timeoutNanos = timeoutNanos;
         this.node = node;
@@ -69,7 +71,8 @@ public final class HawserClient implements AutoCloseable {
     public static HawserClient over(Supplier<Io> threads, String cluster, List<String> seeds, Retirements known,
             ClientOptions options) {
         Shared shared = new Shared(cluster, seeds, known, options);
-        return new HawserClient(new Lanes(shared, threads), "", options.timeout().toNanos(), 0);
+        Lanes lanes = new Lanes(shared, threads);
+        return new HawserClient(lanes, new ClientThreads(lanes::onLaneThread), "", options.timeout().toNanos(), 0);
     }
 
     /** The cluster's id, in hex. */
@@ -82,19 +85,24 @@ public final class HawserClient implements AutoCloseable {
         return key;
     }
 
+    /** The threads on which this client's feeds run. */
+    public Scheduler scheduler() {
+        return scheduler;
+    }
+
     /** A view that shares this client's connections, under another credential. */
     public HawserClient withKey(String credential) {
-        return new HawserClient(lanes, credential, timeoutNanos, node);
+        return new HawserClient(lanes, scheduler, credential, timeoutNanos, node);
     }
 
     /** A view that shares this client's connections, with another deadline for each call. */
     public HawserClient withTimeout(Duration timeout) {
-        return new HawserClient(lanes, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
+        return new HawserClient(lanes, scheduler, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
     }
 
     /** A view whose requests go to one node only, and report that node's refusal. With 0, any node may serve. */
     public HawserClient atNode(int id) {
-        return new HawserClient(lanes, key, timeoutNanos, id);
+        return new HawserClient(lanes, scheduler, key, timeoutNanos, id);
     }
 
     /** Appends the events to a stream, all or none. Repeating them returns the first result. */
@@ -200,7 +208,7 @@ public final class HawserClient implements AutoCloseable {
 
     /** Routes a request that carries its own credential. The future never fails: a refusal is a reply. */
     public CompletableFuture<Reply> send(Request request) {
-        CompletableFuture<Reply> result = new GuardedFuture<>(this::requireMayBlock);
+        CompletableFuture<Reply> result = scheduler.newFuture();
         send(request, result::complete);
         return result;
     }
@@ -210,10 +218,11 @@ public final class HawserClient implements AutoCloseable {
         lanes.send(request, node, timeoutNanos, onReply);
     }
 
-    /** Fails the calls in progress and closes the connections, for every view of this client. */
+    /** Fails the calls in progress, ends the followers and closes the connections, for every view of this client. */
     @Override
     public void close() {
         lanes.close();
+        scheduler.close();
     }
 
     private <R extends Reply> CompletableFuture<R> ask(Request request, Class<R> type) {
@@ -221,7 +230,7 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private <R extends Reply, T> CompletableFuture<T> ask(Request request, Class<R> type, Function<R, T> value) {
-        CompletableFuture<T> result = new GuardedFuture<>(this::requireMayBlock);
+        CompletableFuture<T> result = scheduler.newFuture();
         send(request, reply -> {
             if (reply instanceof Reply.Failure failure) {
                 result.completeExceptionally(HawserException.of(failure));
@@ -232,15 +241,8 @@ public final class HawserClient implements AutoCloseable {
         return result;
     }
 
-    private void requireMayBlock() {
-        if (lanes.onLaneThread()) {
-            throw new IllegalStateException("a blocking call on the client's own thread would never be answered;"
-                    + " use the Async form, or move the callback to an executor");
-        }
-    }
-
     private <T> T await(Supplier<CompletableFuture<T>> start, ErrorCode ifInterrupted) {
-        requireMayBlock();
+        scheduler.requireMayBlock();
         try {
             return start.get().get();
         } catch (InterruptedException e) {

@@ -10,12 +10,12 @@ import dev.hawser.api.ShardRange;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,53 +36,88 @@ public final class Feeds {
     private final Sender sender;
     private final String key;
     private final String cluster;
-    private final Executor executor;
+    private final Scheduler scheduler;
     /** The shards of the feed last read. They never change, and the routes that name them all are large. */
     private volatile @Nullable Shards latest;
 
-    /** For a caller with its own way to reach nodes. The executor must not run tasks on the thread that gives them. */
+    /** For a server with its own way to reach nodes. The executor must not run tasks on the thread that gives them. */
     public Feeds(Sender sender, String key, String cluster, Executor executor) {
+        this(sender, key, cluster, Scheduler.over(executor));
+    }
+
+    private Feeds(Sender sender, String key, String cluster, Scheduler scheduler) {
         this.sender = sender;
         this.key = key;
         this.cluster = cluster;
-        this.executor = executor;
+        this.scheduler = scheduler;
     }
 
     /** Keep the result: it fetches ahead for a reader that takes one large page after another. */
     public static Feeds of(HawserClient client) {
-        return new Feeds(new ReadAhead(AHEAD_BYTES).over(client::send), client.key(), client.cluster(),
-                ForkJoinPool.commonPool());
+        return new Feeds(new ReadAhead(AHEAD_BYTES, client.scheduler()).over(client::send), client.key(),
+                client.cluster(), client.scheduler());
     }
 
     /** Up to {@code limit} events after the cursor, shared fairly between the feed's shards. It does not wait for any. */
     public FeedBatch page(FeedScope scope, @Nullable String cursor, int limit) {
-        return await(pageAsync(scope, cursor, limit));
+        scheduler.requireMayBlock();
+        return await(fill(scope, cursor, limit));
     }
 
     public CompletableFuture<FeedBatch> pageAsync(FeedScope scope, @Nullable String cursor, int limit) {
+        return handOver(fill(scope, cursor, limit));
+    }
+
+    private CompletableFuture<FeedBatch> fill(FeedScope scope, @Nullable String cursor, int limit) {
         if (limit < 1 || limit > Limits.PAGE_EVENTS) {
             throw new IllegalArgumentException("a page holds 1 to " + Limits.PAGE_EVENTS + " events, not " + limit);
         }
         return shardsOf(scope).thenComposeAsync(
-                shards -> new Pager(shards, parse(cursor, scope, shards.width()), limit, executor)
-                        .fill(),
-                executor);
+                shards -> new Pager(shards, parse(cursor, scope, shards.width()), limit, scheduler).fill(), scheduler);
     }
 
     /** Follows the feed from the cursor. Close the result. */
     public Follower follow(FeedScope scope, @Nullable String cursor) {
-        return await(followAsync(scope, cursor));
+        scheduler.requireMayBlock();
+        CompletableFuture<Follower> opened = followAsync(scope, cursor);
+        try {
+            return await(opened);
+        } catch (HawserException refusedOrInterrupted) {
+            closeWhenOpen(opened);
+            throw refusedOrInterrupted;
+        }
     }
 
     public CompletableFuture<Follower> followAsync(FeedScope scope, @Nullable String cursor) {
-        return shardsOf(scope).thenComposeAsync(shards -> {
+        CompletableFuture<Follower> opened = shardsOf(scope).thenComposeAsync(shards -> {
             Cursor start = parse(cursor, scope, shards.width());
-            // One question first, so that a credential that may not read is refused here and not in the first batch.
-            return shards.ask(start.place(0), 0, 1).thenApplyAsync(reply -> {
-                requirePassing(reply);
-                return new Follower(shards, start, executor).start();
-            }, executor);
-        }, executor);
+            return Opening.check(shards, start, scheduler)
+                    .thenApplyAsync(checked -> new Follower(shards, start, scheduler).start(), scheduler);
+        }, scheduler);
+        CompletableFuture<Follower> result = handOver(opened);
+        CompletableFuture<Follower> unused = result.whenComplete((follower, givenUp) -> {
+            if (givenUp != null) {
+                closeWhenOpen(opened);
+            }
+        });
+        return result;
+    }
+
+    /** A follower that its caller no longer waits for has nobody else to close it. */
+    private static void closeWhenOpen(CompletableFuture<Follower> opened) {
+        CompletableFuture<Void> unused = opened.thenAccept(Follower::close);
+    }
+
+    private <T> CompletableFuture<T> handOver(CompletableFuture<T> future) {
+        CompletableFuture<T> result = scheduler.newFuture();
+        CompletableFuture<T> unused = future.whenCompleteAsync((value, error) -> {
+            if (error == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(error);
+            }
+        }, scheduler.callbacks());
+        return result;
     }
 
     /** A cursor for the feed of this event's stream, just before the append that wrote it. */
@@ -94,7 +129,7 @@ public final class Feeds {
 
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
-        return new Positions(sender, key, tenant);
+        return new Positions(sender, key, tenant, scheduler);
     }
 
     private Cursor parse(@Nullable String text, FeedScope scope, int width) {
@@ -136,13 +171,6 @@ public final class Feeds {
             throw HawserException.of(failure);
         }
         return type.cast(reply);
-    }
-
-    /** Throws a refusal that asking again cannot change. */
-    static void requirePassing(Reply reply) {
-        if (reply instanceof Reply.Failure failure && !failure.code().isPassing()) {
-            throw HawserException.of(failure);
-        }
     }
 
     static <T> T await(CompletableFuture<T> future) {

@@ -1,8 +1,10 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ public final class Follower implements AutoCloseable {
     private static final int FETCH_EVENTS = 500;
 
     private final Shards shards;
-    private final Executor executor;
+    private final Scheduler scheduler;
     private final Cursor delivered;
     private final Cursor fetched;
     /** Slots waiting for room in the window. Every other slot has one request or one retry under way. */
@@ -36,14 +38,15 @@ public final class Follower implements AutoCloseable {
     private Reply.@Nullable Failure refusal;
     private boolean closed;
 
-    Follower(Shards shards, Cursor start, Executor executor) {
+    Follower(Shards shards, Cursor start, Scheduler scheduler) {
         this.shards = shards;
-        this.executor = executor;
+        this.scheduler = scheduler;
         delivered = start;
         fetched = start.copy();
     }
 
     synchronized Follower start() {
+        requireOpenClient();
         for (int slot = 0; slot < shards.width(); slot++) {
             awaitEvents(slot);
         }
@@ -53,16 +56,17 @@ public final class Follower implements AutoCloseable {
     /**
      * The next events, or an empty batch if none comes in time or the follower is closed.
      *
-     * @throws HawserException if the feed cannot go on, as when its credential is revoked
+     * @throws HawserException if the feed cannot go on, as when its credential is revoked or its client is closed
      */
     public FeedBatch next(Duration wait) {
+        scheduler.requireMayBlock();
         Feeds.await(arrival(wait));
         return take();
     }
 
     /** As {@link #next}. Ask again only when the last call has completed. */
     public CompletableFuture<FeedBatch> nextAsync(Duration wait) {
-        return arrival(wait).thenApply(arrived -> take());
+        return arrival(wait).thenApplyAsync(arrived -> take(), scheduler.callbacks());
     }
 
     /** Why some shard is not being read just now, or null. The follower keeps trying, and the other shards go on. */
@@ -82,15 +86,21 @@ public final class Follower implements AutoCloseable {
     }
 
     private synchronized CompletableFuture<Boolean> arrival(Duration wait) {
-        arrival = !held.isEmpty() || stopped()
-                ? CompletableFuture.completedFuture(true)
-                : new CompletableFuture<Boolean>().completeOnTimeout(false, wait.toMillis(), TimeUnit.MILLISECONDS);
-        return arrival;
+        if (!held.isEmpty() || stopped()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> waiting = scheduler.newFuture();
+        arrival = waiting;
+        Future<?> timer = scheduler.schedule(() -> waiting.complete(false), TimeUnit.MILLISECONDS.convert(wait));
+        return waiting.whenComplete((arrived, error) -> timer.cancel(false));
     }
 
     private synchronized FeedBatch take() {
         if (held.isEmpty() && refusal != null) {
             throw HawserException.of(refusal);
+        }
+        if (held.isEmpty() && !closed) {
+            requireOpenClient();
         }
         FeedBatch batch = new FeedBatch(delivered.copy(), List.copyOf(held), !due.isEmpty());
         held.forEach(slice -> delivered.moveTo(slice.end()));
@@ -119,7 +129,7 @@ public final class Follower implements AutoCloseable {
 
     private void ask(int slot, int limit, int waitMillis) {
         CompletableFuture<Void> unused = shards.ask(fetched.place(slot), limit, waitMillis)
-                .thenAcceptAsync(reply -> receive(slot, limit > 0, reply), executor);
+                .thenAcceptAsync(reply -> receive(slot, limit > 0, reply), scheduler);
     }
 
     private void receive(int slot, boolean wasFetch, Reply reply) {
@@ -162,10 +172,15 @@ public final class Follower implements AutoCloseable {
     private void failed(int slot, Reply.Failure failure) {
         if (failure.code().isPassing()) {
             troubles.put(slot, failure);
-            CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, executor)
-                    .execute(() -> awaitEvents(slot));
+            Future<?> unused = scheduler.schedule(() -> awaitEvents(slot), RETRY_MILLIS);
         } else {
             refusal = failure;
+        }
+    }
+
+    private void requireOpenClient() {
+        if (scheduler.isClosed()) {
+            throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the client is closed"));
         }
     }
 
@@ -174,6 +189,6 @@ public final class Follower implements AutoCloseable {
     }
 
     private boolean stopped() {
-        return closed || refusal != null;
+        return closed || refusal != null || scheduler.isClosed();
     }
 }

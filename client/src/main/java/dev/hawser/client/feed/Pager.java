@@ -79,7 +79,11 @@ final class Pager {
 
     private CompletableFuture<FeedBatch> absorb(List<CompletableFuture<Reply>> replies, boolean fetched) {
         // Also from shards that this page has no room for: a reader should not go on with a cursor that is refused.
-        replies.forEach(reply -> Feeds.requirePassing(reply.join()));
+        for (CompletableFuture<Reply> reply : replies) {
+            if (reply.join() instanceof Reply.Failure failure && !failure.code().isPassing()) {
+                throw HawserException.of(failure);
+            }
+        }
         Reply.Failure trouble = null;
         for (int i = 0; i < replies.size() && !full(); i++) {
             int slot = current.remove();

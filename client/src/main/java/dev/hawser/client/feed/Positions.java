@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
+import dev.hawser.client.Scheduler;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -33,14 +34,17 @@ public final class Positions {
     private final Feeds.Sender sender;
     private final String key;
     private final String tenant;
+    private final Scheduler scheduler;
 
-    Positions(Feeds.Sender sender, String key, String tenant) {
+    Positions(Feeds.Sender sender, String key, String tenant, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.sender = sender;
         this.key = key;
         this.tenant = tenant;
     }
 
     public Saved load(String name) {
+        scheduler.requireMayBlock();
         return Feeds.await(loadAsync(name));
     }
 
@@ -63,6 +67,7 @@ public final class Positions {
      * form can also rewind the position.
      */
     public Saved save(String name, String cursor, long expectedVersion) {
+        scheduler.requireMayBlock();
         try {
             // Not interruptible: the deadline ends the wait, and says truly whether anything may have been written.
             return saveAsync(name, cursor, expectedVersion).join();

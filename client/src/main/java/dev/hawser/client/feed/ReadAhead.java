@@ -5,10 +5,12 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.Scheduler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +51,16 @@ public final class ReadAhead {
 
     private final Map<Source, Track> tracks = new HashMap<>();
     private final Track.Budget budget;
+    private final Scheduler scheduler;
     private boolean sweeping;
 
+    /** For a server. */
     public ReadAhead(long bytes) {
+        this(bytes, Scheduler.over(Runnable::run));
+    }
+
+    ReadAhead(long bytes, Scheduler scheduler) {
+        this.scheduler = scheduler;
         budget = new Track.Budget(bytes);
     }
 
@@ -158,13 +167,13 @@ public final class ReadAhead {
     private void sweepLater() {
         if (!sweeping && !tracks.isEmpty()) {
             sweeping = true;
-            CompletableFuture.delayedExecutor(IDLE_NANOS, TimeUnit.NANOSECONDS, Runnable::run).execute(this::sweep);
+            Future<?> unused = scheduler.schedule(this::sweep, TimeUnit.NANOSECONDS.toMillis(IDLE_NANOS));
         }
     }
 
     private synchronized void sweep() {
         long now = System.nanoTime();
-        tracks.entrySet().stream().filter(each -> now - each.getValue().usedAt() >= IDLE_NANOS).map(Map.Entry::getKey)
+        tracks.entrySet().stream().filter(each -> scheduler.isClosed() || now - each.getValue().usedAt() >= IDLE_NANOS).map(Map.Entry::getKey)
                 .toList().forEach(this::forget);
         sweeping = false;
         sweepLater();

@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.util.List;
@@ -17,9 +18,10 @@ record Shards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> id
         return ids.size();
     }
 
-    /** With a limit of 0, only asks whether there is something to fetch. */
+    /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
         return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
-                limit, waitMillis, from.seen()));
+                limit, waitMillis, from.seen()))
+                .exceptionally(error -> Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
     }
 }
