@@ -6,6 +6,7 @@ code, tests and reviews of this project were made by models. For today's product
 Start with [what we took from prior art](prior-art-and-measurements.md), then
 [the consensus core](raft-without-trusted-numbers.md).
 
+- [One rule for the client: signed routes and leases](client-trust.md)
 - [Admin commands take two nodes' word](two-witnesses.md)
 - [Bounding uncommitted tails](uncommitted-tails.md)
 - [Admitting appends by their delay](overload.md)

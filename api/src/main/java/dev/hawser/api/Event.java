@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param json whether the payload is one JSON value, which HTTP then returns as {@code data}
  */
 public record Event(String id, String type, byte[] data, boolean json) {
-    /** @throws IllegalArgumentException if the text has half of a surrogate pair, which UTF-8 cannot hold */
+    /** Throws {@link IllegalArgumentException} if the text has half of a surrogate pair, which UTF-8 cannot hold. */
     public static Event json(String id, String type, String json) {
         Event event = new Event(id, type, json.getBytes(StandardCharsets.UTF_8), true);
         // The encoder writes a question mark for it.
