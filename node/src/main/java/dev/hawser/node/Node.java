@@ -72,6 +72,7 @@ public final class Node implements AutoCloseable {
         }
         Alarms alarms = new Alarms(config.node());
         try {
+            NodeFiles.secure(config, alarms::raise);
             Bundle bundle = config.bundle();
             Directory directory = new Directory(bundle.genesis(config.cluster()));
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
