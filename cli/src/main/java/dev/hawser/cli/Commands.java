@@ -5,6 +5,7 @@ import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
 import dev.hawser.cli.admin.CredentialRevoke;
 import dev.hawser.cli.admin.KeysEnrol;
+import dev.hawser.cli.admin.KeysRecover;
 import dev.hawser.cli.admin.KeysRevoke;
 import dev.hawser.cli.admin.KeysRotate;
 import dev.hawser.cli.admin.KeysSplit;
@@ -56,7 +57,7 @@ final class Commands {
             "node", "Run a node, or change the cluster's membership.",
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
-            "keys", "Rotate keys.",
+            "keys", "Rotate or revoke keys, or recover from their theft.",
             "shards", "Change where shards live.");
 
     private Commands() {}
@@ -94,6 +95,7 @@ final class Commands {
         routes.add(new Route("keys rotate", KeysRotate.class));
         routes.add(new Route("keys revoke", KeysRevoke.class));
         routes.add(new Route("keys enrol", KeysEnrol.class));
+        routes.add(new Route("keys recover", KeysRecover.class));
         routes.add(new Route("keys split", KeysSplit.class));
         routes.add(new Route("shards move", ShardsMove.class));
         routes.add(new Route("shards rebalance", ShardsRebalance.class));

@@ -7,7 +7,9 @@ import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.BearerKey;
 import dev.hawser.directory.Genesis;
 import dev.hawser.directory.NodeSpec;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.node.pki.Authority;
+import dev.hawser.node.pki.AuthorityFile;
 import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,12 +22,12 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Makes a new cluster's files: a bundle for each node, {@code admin.profile} and {@code ca.pem}. */
+/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and {@code ca.pem}. */
 public final class ClusterFounder {
     private static final int PROFILE_SEEDS = 16;
 
     /** {@code bundles} are in the order of the nodes. */
-    public record Founded(Genesis genesis, Profile admin, List<Bundle> bundles) {}
+    public record Founded(Genesis genesis, Profile admin, Authority authority, List<Bundle> bundles) {}
 
     private ClusterFounder() {}
 
@@ -36,7 +38,7 @@ public final class ClusterFounder {
     /** {@code settings} gives a node's own configuration lines; see {@link Bundle#create}. */
     public static Founded found(Path out, List<NodeSpec> nodes, int shards, int replicas, int setsPerNode,
             Function<NodeSpec, Map<String, String>> settings) throws IOException {
-        if (Files.exists(adminProfile(out))) {
+        if (Files.exists(adminProfile(out)) || Files.exists(AuthorityFile.beside(adminProfile(out)))) {
             throw new IOException(out + " already holds a cluster; choose an empty folder");
         }
         nodes.forEach(Authority::hostsOf);
@@ -45,7 +47,7 @@ public final class ClusterFounder {
         Genesis genesis = Genesis.create(nodes, shards, replicas, setsPerNode,
                 AuthorityKey.first(authority.signingKey().publicKey(), Der.bytes(authority.ca())), adminKey.hash());
         byte[] encoded = genesis.encode();
-        Files.createDirectories(out);
+        OwnerOnly.createFolders(out);
         List<Bundle> bundles;
         try {
             bundles = nodes.parallelStream().map(node -> {
@@ -67,9 +69,10 @@ public final class ClusterFounder {
         Profile admin = new Profile(genesis.cluster().toString(),
                 IntStream.range(0, seeds).mapToObj(i -> nodes.get(i * nodes.size() / seeds).client()).toList(),
                 List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
-                List.of(authority.secret()));
+                List.of());
+        AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
         admin.save(adminProfile(out));
-        return new Founded(genesis, admin, bundles);
+        return new Founded(genesis, admin, authority, bundles);
     }
 
     public static Path bundleFolder(Path out, int node) {

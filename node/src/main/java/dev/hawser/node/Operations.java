@@ -6,12 +6,14 @@ import dev.hawser.api.Request;
 import dev.hawser.api.pools.Footprint;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
+import dev.hawser.directory.Access;
 import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.RefusedException;
 import dev.hawser.wire.MalformedException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,7 @@ public final class Operations {
     /** A virtual thread's stack, and what a handler may use without asking. */
     private static final int CALL_BYTES = 32 << 10;
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
+    private static final Credential NOBODY = new Credential(0, 0, Access.REVOKED, Set.of(), "");
     private static final Reply UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
             "the credential is unknown or revoked");
 
@@ -40,6 +43,7 @@ public final class Operations {
     private final Directory directory;
     private final Alarms alarms;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private final Set<String> keyless = ConcurrentHashMap.newKeySet();
     private final BooleanSupplier directoryIsCurrent;
     private final NodeThreads threads;
 
@@ -58,6 +62,12 @@ public final class Operations {
         if (handlers.putIfAbsent(name, handler) != null) {
             throw new IllegalArgumentException("there is already an operation called " + name);
         }
+    }
+
+    /** For a call that carries its own proof. The handler is given a credential that allows nothing. */
+    public void registerKeyless(String name, Handler handler) {
+        registerBlocking(name, handler);
+        keyless.add(name);
     }
 
     public void registerForAdmins(String name, Handler handler) {
@@ -107,7 +117,7 @@ public final class Operations {
 
     void handle(Request.Call call, Reservation reservation, Consumer<Reply> reply) {
         long version = directory.version();
-        Credential credential = directory.authenticate(call.key());
+        Credential credential = keyless.contains(call.operation()) ? NOBODY : directory.authenticate(call.key());
         Handler handler = handlers.get(call.operation());
         if (credential == null) {
             reply.accept(Directory.notBefore(call.key()) > version

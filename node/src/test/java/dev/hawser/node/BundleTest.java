@@ -109,7 +109,7 @@ class BundleTest {
 
     @Test
     void nextKeysLastUntilAdoptedAndThenTheOldOnesAreGone() throws Exception {
-        Authority authority = Authority.of(cluster.admin().authorities().getFirst());
+        Authority authority = cluster.authority();
         PublicKeys next = keyRing().next();
         assertArrayEquals(next.encode(), keyRing().next().encode());
         PublicKeys stranger = SecretKeys.generate().publicKeys();

@@ -215,7 +215,7 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
 
     @Test
     void aProfileOutlivesTwoAuthorities() throws Exception {
-        Authority first = Authority.of(cluster.admin().authorities().getFirst());
+        Authority first = cluster.authority();
         Authority second = first.next();
         Authority third = Authority.of(second.next().secret());
         keys.adopt(third.issue(cluster.genesis().cluster(), 1, 2, keys.next(), List.of()));

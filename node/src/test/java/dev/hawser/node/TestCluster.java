@@ -62,7 +62,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public Authority authority() {
-        return Authority.of(founded.admin().authorities().getFirst());
+        return founded.authority();
     }
 
     /** A client with the admin credential, which may read and write every tenant. */

@@ -62,8 +62,8 @@ public final class Admin implements AutoCloseable {
     private final AdminClient calls;
     private final Evidence evidence;
 
-    private Admin(Profile profile, Path file) {
-        this.profile = profile;
+    private Admin(Path file) throws IOException {
+        profile = Profile.load(file);
         secrets = new AuthoritySecrets(file);
         client = HawserClient.connect(profile);
         calls = new AdminClient(client);
@@ -71,12 +71,7 @@ public final class Admin implements AutoCloseable {
     }
 
     public static Admin connect(Path profile) throws IOException {
-        return new Admin(Profile.load(profile), profile);
-    }
-
-    /** For a profile that holds the authority's secret itself. */
-    public static Admin connect(Profile profile) {
-        return new Admin(profile, Path.of("admin.profile"));
+        return new Admin(profile);
     }
 
     /** Asks every node of the {@linkplain #directory() directory} for its report. */
@@ -163,7 +158,7 @@ public final class Admin implements AutoCloseable {
         }
     }
 
-    private static Order draft(List<? extends Change> changes) {
+    static Order draft(List<? extends Change> changes) {
         return new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
     }
 
@@ -215,7 +210,7 @@ public final class Admin implements AutoCloseable {
 
     /** The newest authority of the cluster whose secrets are at hand. */
     Authority authority() {
-        List<Authority> held = profile.authorities().isEmpty() ? secrets.read() : profile.authorities().stream().map(Authority::of).toList();
+        List<Authority> held = secrets.read();
         Topology topology = evidence.lastSeen();
         return held.reversed().stream()
                 .filter(each -> each.epoch() >= topology.authorityFloor() && isPublished(each, topology)).findFirst()
@@ -240,7 +235,7 @@ public final class Admin implements AutoCloseable {
         return genesis;
     }
 
-    static boolean isPublished(Authority authority, Topology topology) {
+    private static boolean isPublished(Authority authority, Topology topology) {
         return authority.epoch() < topology.authorities().size()
                 && topology.authorities().get(authority.epoch()).key().equals(authority.signingKey().publicKey());
     }

@@ -7,6 +7,7 @@ import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
 import dev.hawser.node.ClusterFounder;
 import dev.hawser.node.NodeConfig;
+import dev.hawser.node.pki.AuthorityFile;
 import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -66,8 +67,8 @@ public final class ClusterInitCommand extends HawserCommand {
                 .map(node -> node.bundle() + " -> " + node.peer() + " (" + Terminal.printable(node.zone()) + ")\n")
                 .collect(Collectors.joining())
                 + "Move each bundle to its machine, keeping no copy, and start it with:\n"
-                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nKeep " + profile
-                + " safe: it holds the cluster's root keys.");
+                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nBack up " + AuthorityFile.beside(profile)
+                + " and lock it away: whoever has it owns the cluster. " + profile + " reads every tenant.");
     }
 
     private Map<String, String> settingsOf(NodeSpec node) {

@@ -23,8 +23,8 @@ class RotationTest {
         return cluster.status().get("nodes").valueStream().map(node -> node.get("key_epoch").asInt()).toList();
     }
 
-    private static List<Authority> held(OperatedCluster cluster) throws IOException {
-        return Profile.load(cluster.profile).authorities().stream().map(Authority::of).toList();
+    private static List<Authority> held(OperatedCluster cluster) {
+        return new AuthoritySecrets(cluster.profile).read();
     }
 
     @Test
@@ -52,10 +52,10 @@ class RotationTest {
     void anAuthorityRotationResumesWithTheSecretItSaved() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 8, Map.of()); var _ = new Traffic(cluster)) {
             Path oldCopy = Files.copy(cluster.profile, dir.resolve("old.profile"));
+            Files.copy(dir.resolve("admin.authority"), dir.resolve("old.authority"));
             // As a run leaves it that dies between saving the secret and sending the order.
             Authority next = held(cluster).getFirst().next();
-            ProfileFile.update(cluster.profile, old -> new Profile(old.cluster(), old.seeds(), old.roots(),
-                    old.certificate(), old.key(), List.of(old.authorities().getFirst(), next.secret())));
+            new AuthoritySecrets(cluster.profile).update(old -> List.of(old.getFirst(), next));
 
             cluster.stop(5);
             cluster.refused("keys rotate --authority", "Still on old keys: node 5");

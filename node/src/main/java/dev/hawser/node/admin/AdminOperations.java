@@ -23,8 +23,10 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,11 +34,13 @@ import java.util.stream.Stream;
 
 /** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
 public final class AdminOperations {
+    private static final int READMIT_BYTES = 1024;
     private static final long LONGEST_PAUSE_MILLIS = 512;
     private static final String CLIENT_PORT_UNREACHABLE = "most of its peers get no answer from this node's client"
             + " port, so it leads only where no other member can; check `listen-client`, and any firewall between nodes";
     private static final long PROCESS = new SecureRandom().nextLong();
 
+    private final Semaphore readmitting = new Semaphore(1);
     private final Node node;
     private final Engine engine;
     private final Directory directory;
@@ -61,6 +65,7 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.GENESIS,
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
+        operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANTS, operations.onceCurrent(listing(admin.directory::tenants,
@@ -117,6 +122,25 @@ public final class AdminOperations {
         return directory.outcome(order.id()) == null
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
                 : new Reply.Result(new byte[0]);
+    }
+
+    /** Any holder of a client certificate can call this, so it is kept to small orders, one at a time. */
+    private Reply readmit(byte[] record) throws InterruptedException, ExecutionException {
+        WireReader.require(record.length <= READMIT_BYTES, "an order this large needs an admin credential");
+        if (!readmitting.tryAcquire()) {
+            return Reply.Failure.of(ErrorCode.OVERLOADED, "another order without a credential is being checked");
+        }
+        try {
+            Reply reply = order(record);
+            return reply instanceof Reply.Failure
+                    ? reply
+                    : result(out -> out.number(
+                            Objects.requireNonNull(directory.outcome(directory.openOrder(record).id())).index()));
+        } catch (OrderRefusedException overtaken) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(overtaken.getMessage()));
+        } finally {
+            readmitting.release();
+        }
     }
 
     /** An order that the leader has applied reaches the other nodes a moment later. */

@@ -61,7 +61,7 @@ class PeerLinksTest {
     @BeforeEach
     void found() throws IOException {
         cluster = ClusterFounder.found(folder.resolve("ours"), LoopbackPorts.specs(3), 1);
-        authority = Authority.of(cluster.admin().authorities().getFirst());
+        authority = cluster.authority();
     }
 
     @AfterEach
