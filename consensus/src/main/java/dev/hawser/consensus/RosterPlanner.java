@@ -42,12 +42,16 @@ final class RosterPlanner {
             List<Integer> incoming = Objects.requireNonNull(membership.voters(replica.shard, ordered));
             return roster(current.generation(), current.voters(), ordered, incoming, false);
         }
-        Roster seated = roster(current.generation(), current.voters(), current.target(), current.incoming(),
-                current.joint());
+        Roster seated = seated();
         boolean learning = !current.joint() && current.target() > current.generation();
         return mayStep && learning && seated.equals(current) && incomingAreFit() && isOnRecord()
                 ? roster(current.generation(), current.voters(), current.target(), current.incoming(), true)
                 : seated;
+    }
+
+    /** The current roster with its seats and floors brought up to date, and no step of a move. */
+    Roster seated() {
+        return roster(current.generation(), current.voters(), current.target(), current.incoming(), current.joint());
     }
 
     /** Auditors trace the directory's members through its deltas, so the old ones must sign for the new first. */

@@ -29,7 +29,11 @@ final class RosterSchedule {
 
     /** The roster to write now, which is the current one if there is nothing to change. */
     Roster next() {
-        return new RosterPlanner(replica, leader::feeder, mayStep()).next();
+        RosterPlanner planner = new RosterPlanner(replica, leader::feeder, mayStep());
+        Roster next = planner.next();
+        Roster seated = planner.seated();
+        // A copy may wait long for its turn, and neither a key's retirement nor a member's seat waits with it.
+        return startsUnhurriedCopy(next) && !seated.equals(chain.roster()) ? seated : next;
     }
 
     /** Called on each tick. */

@@ -28,9 +28,11 @@ import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Network;
+import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
@@ -39,6 +41,33 @@ import org.junit.jupiter.api.Test;
 
 /** Keys that are rotated, retired, stolen or another cluster's. */
 class KeyFaultsTest {
+    @Test
+    void aRetirementDoesNotWaitInTheQueueOfShardCopies() {
+        int shards = 60;
+        Shape plain = Shape.plain(6, 5, shards);
+        Stage.play(1, new Shape(6, 5, shards, plain.linkNanos(), plain.syncNanos(), plain.roomFrames(),
+                plain.repairGraceMillis(), false, true, false), s -> {
+                    History history = s.world.history;
+                    List<Integer> held = history.directory().hostedShards(s.e.node).stream()
+                            .filter(shard -> shard != DIRECTORY).toList();
+                    List<Change> changes = new ArrayList<>();
+                    for (int shard : held) {
+                        List<Integer> voters = history.directory().voters(shard, 0);
+                        int spare = s.nodes.stream().map(node -> node.node).filter(node -> !voters.contains(node))
+                                .findAny().orElseThrow();
+                        int leaving = voters.getLast() == s.e.node ? voters.get(3) : voters.getLast();
+                        changes.add(new Change.Place(shard, 0,
+                                voters.stream().map(node -> node == leaving ? spare : node).toList()));
+                    }
+                    s.operator.rotateKeys(ids(s.e));
+                    s.until("the key is in use", () -> s.e.signer().enrolment().rank() > 1);
+                    s.operator.order(changes.toArray(Change[]::new));
+                    s.until("every log has retired the old key",
+                            () -> held.stream().allMatch(shard -> history.roster(shard).member(s.e.node).keyFloor() > 1));
+                    assertTrue(held.stream().anyMatch(shard -> history.roster(shard).target() == 0), "a copy still waits");
+                });
+    }
+
     /** The handshake's part is {@code PeerLinksTest.eachWrongCertificateIsRefusedForItsOwnReason}. */
     @Test
     void anotherClustersFramesAndDataAreRefused() {
