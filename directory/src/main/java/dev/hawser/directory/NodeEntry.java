@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param since the directory index at which it took its state
  * @param keyFloor the lowest key rank that is not retired
  * @param issued the newest key ordered for it, which it should use once it sees this; null until a rotation
+ * @param lastEpoch for a removed node, whose floor no longer shows it: the highest epoch that its keys had
  */
-public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloor, @Nullable IssuedKey issued) {
+public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloor, @Nullable IssuedKey issued,
+        int lastEpoch) {
+    public NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloor, @Nullable IssuedKey issued) {
+        this(spec, state, since, keyFloor, issued, 0);
+    }
+
     static NodeEntry joining(NodeSpec spec, int authority, long index) {
         return new NodeEntry(spec, NodeState.ACTIVE, index, KeyRank.of(authority, 1), null);
     }
@@ -37,12 +43,12 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
 
     NodeEntry withState(NodeState changed, long index) {
         return changed == NodeState.REMOVED
-                ? new NodeEntry(spec, changed, index, KeyRank.NONE_VALID, null)
+                ? new NodeEntry(spec, changed, index, KeyRank.NONE_VALID, null, nextEpoch(0) - 1)
                 : new NodeEntry(spec, changed, index, keyFloor, issued);
     }
 
     NodeEntry withFloor(long floor) {
-        return new NodeEntry(spec, state, since, Math.max(floor, keyFloor), issued);
+        return new NodeEntry(spec, state, since, Math.max(floor, keyFloor), issued, lastEpoch);
     }
 
     NodeEntry withIssued(IssuedKey key) {
@@ -52,10 +58,16 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
     void write(WireWriter out) {
         spec.write(out);
         out.u8(state.ordinal()).number(since).number(keyFloor).optional(issued, IssuedKey::write);
+        // The genesis is stored in this encoding, and has no removed node.
+        if (removed()) {
+            out.number(lastEpoch);
+        }
     }
 
     static NodeEntry read(WireReader in) {
-        return new NodeEntry(NodeSpec.read(in), in.choice(NodeState.ALL), in.number(), in.number(),
-                in.optional(IssuedKey::read));
+        NodeSpec spec = NodeSpec.read(in);
+        NodeState state = in.choice(NodeState.ALL);
+        return new NodeEntry(spec, state, in.number(), in.number(), in.optional(IssuedKey::read),
+                state == NodeState.REMOVED ? in.smallNumber() : 0);
     }
 }

@@ -61,9 +61,12 @@ public final class Der {
 
     /** The text of a {@code ca.pem} file. */
     public static String pem(List<X509Certificate> certificates) {
-        Base64.Encoder encoder = Base64.getMimeEncoder(64, new byte[]{'\n'});
-        return certificates.stream().map(certificate -> "-----BEGIN CERTIFICATE-----\n"
-                + encoder.encodeToString(bytes(certificate)) + "\n-----END CERTIFICATE-----\n")
+        return certificates.stream().map(certificate -> pem("CERTIFICATE", bytes(certificate)))
                 .collect(Collectors.joining());
+    }
+
+    public static String pem(String label, byte[] der) {
+        return "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder(64, new byte[]{'\n'}).encodeToString(der)
+                + "\n-----END " + label + "-----\n";
     }
 }

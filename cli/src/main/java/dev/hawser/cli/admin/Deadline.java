@@ -14,6 +14,10 @@ final class Deadline {
         this.limit = limit;
     }
 
+    void sleepOut() throws InterruptedException {
+        Thread.sleep(limit.minusNanos(System.nanoTime() - startedAt));
+    }
+
     /** Sleeps a little and returns true, or returns false if the time is up. */
     boolean pause() throws InterruptedException {
         Duration spent = Duration.ofNanos(System.nanoTime() - startedAt);

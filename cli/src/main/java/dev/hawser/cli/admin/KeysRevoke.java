@@ -4,6 +4,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.cli.CliException;
 import dev.hawser.directory.Change;
 import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.Names;
 import dev.hawser.node.admin.NodeStatus;
@@ -17,9 +18,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code keys revoke}. */
-@Command(description = "Retire stolen keys at once, without waiting for their nodes. A node left with no valid key is cut off until `keys enrol`.")
+@Command(description = "Retire stolen keys at once, without waiting for their nodes. A node left with no valid key is cut off until `keys enrol`. Returns once no client can believe the keys.")
 public final class KeysRevoke extends AdminCommand {
-    record Revoked(Set<Integer> cutOff, Set<Integer> unconfirmed) {}
+    record Revoked(Set<Integer> cutOff, Set<Integer> unconfirmed, boolean finished) {}
 
     @Option(names = "--node", paramLabel = "N", description = "Every key that this node has or was offered.")
     private @Nullable Integer node;
@@ -58,14 +59,26 @@ public final class KeysRevoke extends AdminCommand {
         if (!force) {
             requireSpare(status, cutOff, "Bring those back first; --force revokes regardless.");
         }
-        Set<Integer> unconfirmed = admin.awaitSpread(admin.order(List.of(change)), cutOff);
+        long index = admin.order(List.of(change));
         ProfileFile.refreshSeeds(profilePath(), status.topology(), cutOff, terminal());
-        ProfileFile.refreshRetirements(profilePath(), admin, terminal());
+        Topology topology = admin.directory().topology();
+        // A retired authority can have issued a key to any node.
+        Set<Integer> retired = authority
+                ? topology.members().stream().map(NodeEntry::id).collect(Collectors.toSet())
+                : cutOff;
+        Retirement retirement = new Retirement(admin, topology, index, retired, cutOff);
+        retirement.confirm();
+        TrustFiles.refresh(admin, profilePath(), terminal());
+        Set<Integer> unconfirmed = admin.awaitSpread(index, cutOff);
+        boolean finished = retirement.complete();
         if (authority) {
             AuthorityChange.finish(admin, profilePath());
         }
-        print(new Revoked(cutOff, unconfirmed), "Revoked the keys of " + Names.nodes(cutOff) + "."
-                + (unconfirmed.isEmpty() ? "" : " No confirmation yet from " + Names.nodes(unconfirmed) + ".")
-                + " `hawser keys enrol --node N` brings a node back.");
+        print(new Revoked(cutOff, unconfirmed, finished), "Revoked the keys of " + Names.nodes(cutOff) + "."
+                + " `hawser keys enrol --node N` brings a node back.\n"
+                + (finished ? TrustFiles.HAND_OUT : Retirement.whyIncomplete(retirement.awaited(), "hawser keys revoke --node N")));
+        if (!finished) {
+            exitFailed();
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.directory.Change;
+import dev.hawser.directory.Topology;
 import dev.hawser.node.admin.ClusterStatus;
 import java.util.List;
 import java.util.Set;
@@ -10,9 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code node remove}. */
-@Command(description = "Cut a node off for good, running or not, and rebuild its replicas on other nodes.")
+@Command(description = "Cut a node off for good, running or not, and rebuild its replicas on other nodes. Returns once no client can believe it.")
 public final class NodeRemove extends AdminCommand {
-    record Removed(int node, int shardsMoved, boolean finished) {}
+    record Removed(int node, int shardsMoved, boolean finished, Set<Integer> awaited) {}
 
     @Parameters(paramLabel = "N", description = "The node.")
     private int node;
@@ -39,13 +40,28 @@ public final class NodeRemove extends AdminCommand {
             }
             index = admin
                     .order(List.of(force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, checkedAt)));
-            admin.awaitSpread(index);
         }
-        ProfileFile.refreshSeeds(adminProfile(), admin.directory().topology(), terminal());
-        ProfileFile.refreshRetirements(adminProfile(), admin, terminal());
+        Topology topology = admin.directory().topology();
+        ProfileFile.refreshSeeds(adminProfile(), topology, terminal());
         List<Integer> held = status.topology().hostedShards(node);
+        if (waiting.noWait) {
+            TrustFiles.refresh(admin, adminProfile(), terminal());
+            print(new Removed(node, held.size(), false, Set.of()), "Ordered the removal of node " + node
+                    + ". It is not yet complete, and clients may still believe the node: run this again without"
+                    + " --no-wait to wait for that. " + NodeDrain.moved(admin, held.size(), waiting));
+            return;
+        }
+        Retirement retirement = new Retirement(admin, topology, index, Set.of(node), Set.of(node));
+        retirement.confirm();
+        TrustFiles.refresh(admin, adminProfile(), terminal());
+        if (!retirement.awaited().isEmpty()) {
+            print(new Removed(node, held.size(), false, retirement.awaited()),
+                    "Ordered the removal of node " + node + ". " + Retirement.whyIncomplete(retirement.awaited(), "hawser node remove " + node));
+            exitFailed();
+            return;
+        }
         waiting.forMoves(admin, index, held, terminal());
-        print(new Removed(node, held.size(), !waiting.noWait), "Removed node " + node + ". "
-                + NodeDrain.moved(admin, held.size(), waiting));
+        print(new Removed(node, held.size(), retirement.complete(), Set.of()), "Removed node " + node + ". "
+                + NodeDrain.moved(admin, held.size(), waiting) + "\n" + TrustFiles.HAND_OUT);
     }
 }

@@ -27,10 +27,11 @@ final class Rotation {
      *
      * @param nodes those whose old key is not retired in the directory
      * @param shards those whose own log has yet to commit a retirement
+     * @param unconfirmed the nodes through which a client could still believe an old key, as they have not heard
      */
-    record Remaining(List<Integer> nodes, List<Integer> shards) {
+    record Remaining(List<Integer> nodes, List<Integer> shards, Set<Integer> unconfirmed) {
         boolean none() {
-            return nodes.isEmpty() && shards.isEmpty();
+            return nodes.isEmpty() && shards.isEmpty() && unconfirmed.isEmpty();
         }
     }
 
@@ -102,6 +103,7 @@ final class Rotation {
 
     /** Waits until the rotation is finished, or the time is up. */
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
+        Retirement retirement = null;
         while (true) {
             ClusterStatus status = admin.status();
             List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
@@ -113,8 +115,17 @@ final class Rotation {
             List<Integer> shards = status.shardsHonouringOldKeys(goals::containsKey);
             terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size()
                     + " nodes; " + Names.count(shards.size(), "shard") + " yet to retire old ones");
+            if (nodes.isEmpty() && late.isEmpty() && unissued.isEmpty()) {
+                if (retirement == null) {
+                    // A view's topology can be a moment newer than its version.
+                    long index = Math.max(status.directory().version(), admin.directory().version());
+                    retirement = new Retirement(admin, topology, index, Set.copyOf(goals.keySet()), Set.of());
+                }
+                retirement.confirm();
+            }
             if ((late.isEmpty() && nodes.isEmpty() && shards.isEmpty()) || !deadline.pause()) {
-                return new Remaining(Stream.concat(nodes.stream(), unissued.stream()).sorted().toList(), shards);
+                return new Remaining(Stream.concat(nodes.stream(), unissued.stream()).sorted().toList(), shards,
+                        retirement == null || retirement.complete() ? Set.of() : retirement.awaited());
             }
         }
     }

@@ -1,0 +1,48 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.api.Lease;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.Names;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until no client can believe keys that the directory has retired: first until no majority is left that could
+ * confirm them, and then until the leases that were given before have run out.
+ */
+final class Retirement {
+    private final Spread spread;
+    private final StaleMajorities majorities;
+    private @Nullable Deadline leases;
+
+    /** For the retirement that the directory holds at {@code index}. See {@link StaleMajorities#confirmingKeys}. */
+    Retirement(Admin admin, Topology topology, long index, Set<Integer> retired, Set<Integer> cutOff) {
+        spread = new Spread(admin, topology, index, cutOff);
+        majorities = StaleMajorities.confirmingKeys(topology, retired, cutOff);
+    }
+
+    /** The first wait. The second starts to run when this succeeds, so call it before other waits. */
+    void confirm() throws InterruptedException {
+        if (leases == null && spread.await(unheard -> majorities.among(unheard).isEmpty(), new Deadline(Spread.PATIENCE))) {
+            leases = Spread.expiryOf(Lease.OUTLAST_MILLIS);
+        }
+    }
+
+    /** Does what is left of the second wait, and returns whether the retirement is complete. */
+    boolean complete() throws InterruptedException {
+        if (leases != null) {
+            leases.sleepOut();
+        }
+        return leases != null;
+    }
+
+    /** The nodes that keep it from being confirmed. */
+    Set<Integer> awaited() {
+        return majorities.among(spread.unheard());
+    }
+
+    static String whyIncomplete(Set<Integer> awaited, String command) {
+        return "Not complete: clients may still believe a retired key, because " + Names.nodes(awaited)
+                + " did not confirm the retirement. Start, reconnect or remove them, then run `" + command + "`.";
+    }
+}

@@ -1,0 +1,56 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.directory.NodeEntry;
+import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.Answers;
+import dev.hawser.node.admin.DirectoryMark;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Follows which nodes have shown that they have applied the directory up to an index. */
+final class Spread {
+    /** For nodes that are busy, or starting. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+    /** Only tests change this, to shorten the waits for time to pass. */
+    static volatile int timeDivisor = 1;
+
+    private final Admin admin;
+    private final long index;
+    private Set<Integer> unheard;
+
+    /** Nodes that are {@code cutOff} by the order will never hear of it, and are not asked. */
+    Spread(Admin admin, Topology topology, long index, Set<Integer> cutOff) {
+        this.admin = admin;
+        this.index = index;
+        unheard = topology.members().stream().map(NodeEntry::id).filter(node -> !cutOff.contains(node))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Starts a wait for something that expires by itself. */
+    static Deadline expiryOf(long millis) {
+        return new Deadline(Duration.ofMillis(millis).dividedBy(timeDivisor));
+    }
+
+    Set<Integer> unheard() {
+        return unheard;
+    }
+
+    /** Asks until those still unheard are {@code fewEnough}, or the time is up. Returns whether they are. */
+    boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
+        do {
+            Set<Integer> asked = unheard;
+            unheard = without(asked, Admin.await(Answers.until(asked, admin.calls()::mark,
+                    marks -> fewEnough.test(without(asked, marks)), Duration.ZERO)).given());
+        } while (!fewEnough.test(unheard) && deadline.pause());
+        return fewEnough.test(unheard);
+    }
+
+    private Set<Integer> without(Set<Integer> asked, Map<Integer, DirectoryMark> marks) {
+        return asked.stream().filter(node -> !marks.containsKey(node) || marks.get(node).version() < index)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}
