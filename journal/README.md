@@ -48,3 +48,5 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Two wrong answers](two-wrong-answers.md)
 - [Where an append's CPU goes, and two trade-offs](where-the-cpu-goes.md)
 - [How the log reaches the disk](write-path.md)
+- [Recovering from a stolen authority](a-stolen-authority.md)
+- [Files as they arrive](files-as-they-arrive.md)
