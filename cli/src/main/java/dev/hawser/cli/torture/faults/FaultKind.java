@@ -34,6 +34,7 @@ public enum FaultKind {
     REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
     REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
     BLOCKED_CLIENT_PORT(Group.ALONE, NetworkFaults::blockClientPort),
+    GREEDY_TENANT(Group.ALONE, TenantFaults::flood),
     ADD(Group.ALONE, Changes::add),
     REPAIR(Group.ALONE, Changes::repair);
     // @formatter:on

@@ -4,7 +4,6 @@ import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.rig.Network;
 import dev.hawser.directory.Genesis;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,9 +11,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 final class NetworkFaults {
-    /** How long a leader that clients cannot reach may keep its shards from taking writes. */
-    private static final Duration GIVE_WAY_LIMIT = Duration.ofSeconds(60);
-
     private NetworkFaults() {}
 
     static void partition(Step step) throws InterruptedException {
@@ -75,14 +71,12 @@ final class NetworkFaults {
         }
     }
 
-    /** Its peers still hear the leader, so no election is forced. Every shard must take writes, and do so again later. */
+    /** Its peers still hear the leader, so no election is forced. */
     static void blockClientPort(Step step) throws IOException, InterruptedException {
         int node = step.busiestLeader();
         step.note(List.of(node));
         step.rig.network.blockClientPort(node);
-        step.workload.requireWrites(GIVE_WAY_LIMIT);
-        step.linger();
-        step.workload.requireWrites(GIVE_WAY_LIMIT);
+        step.lingerWithWrites();
         heal(step, Set.of(node));
     }
 

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 /** One fault in progress: what it can reach, its own random numbers, and its notes for the history. */
 final class Step {
     private static final Duration ORDER_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
 
     final Rig rig;
     final Admin admin;
@@ -85,6 +86,13 @@ final class Step {
         int millis = random.nextInt(4) == 0 ? random.nextInt(50, 900) : random.nextInt(1500, 4000);
         note("for " + millis + " ms");
         Thread.sleep(millis);
+    }
+
+    /** Lets a fault last that must not stop the main job: the shards must take writes, and again a while later. */
+    void lingerWithWrites() throws IOException, InterruptedException {
+        workload.requireWrites(WRITE_PATIENCE);
+        linger();
+        workload.requireWrites(WRITE_PATIENCE);
     }
 
     /** Runs an operator's command until it succeeds. With no other fault under way, it must do so at once. */

@@ -64,8 +64,9 @@ final class Tenants {
         return accounts.stream().flatMap(List::stream).toList();
     }
 
+    /** Leaves out the first tenant. */
     Map<Integer, Account> onePerShard() {
-        return all().stream()
+        return accounts.stream().skip(1).flatMap(List::stream)
                 .collect(Collectors.toMap(account -> account.shard, account -> account, (_, last) -> last));
     }
 

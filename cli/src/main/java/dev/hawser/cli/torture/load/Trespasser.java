@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** A tenant of the workload who asks for what is not theirs. */
 final class Trespasser {
     private static final List<Trespass> KINDS = List.of(Trespass.values());
-    private static final List<String> REQUESTS = List.of("append", "read", "feed", "locate");
+    private static final List<String> REQUESTS = List.of("append", "read", "feed", "receipt", "locate");
     private static final Duration PAST_THE_LIMIT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(100);
 
@@ -128,6 +128,7 @@ final class Trespasser {
                     List.of(Event.json(Events.newId(), "Trespassed", "0")));
             case "read" -> new Request.Read(key, tenant, at.stream.name(), 0, 1, true, at.token());
             case "feed" -> new Request.Feed(key, tenant, null, at.shard, 0, 1, 0);
+            case "receipt" -> Request.Call.receipt(key, tenant, at.stream.name(), 1, null);
             default -> new Request.Locate(key, tenant);
         };
     }

@@ -109,7 +109,12 @@ public final class Workload implements AutoCloseable {
                 admin, folder);
     }
 
-    /** Requires every shard to take an append from the Java client in this time. */
+    /** The first tenant floods these nodes. */
+    public Flood flood(List<Integer> nodes) throws InterruptedException {
+        return new Flood(caller, tenants.of(0).getLast(), nodes);
+    }
+
+    /** Requires the shards to take an append from the Java client in this time, for other tenants than the first. */
     public void requireWrites(Duration patience) throws IOException, InterruptedException {
         FinalAudit audit = new FinalAudit(caller, patience);
         Parallel.forEach(AUDITS_AT_ONCE, tenants.onePerShard().values(),
