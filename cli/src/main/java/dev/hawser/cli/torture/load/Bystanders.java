@@ -72,7 +72,8 @@ public final class Bystanders implements AutoCloseable {
     public void pause() {
         pausedCalls.add(appendLater());
         CompletableFuture<Void> frozen = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> paused.send(new Request.Routes(account.key), _ -> {
+        // Only a node can refuse this, so the callback runs on the I/O thread.
+        Thread.startVirtualThread(() -> paused.send(new Request.Locate(account.key, "nobody"), _ -> {
             frozen.complete(null);
             woken.join();
         }));
