@@ -21,6 +21,7 @@ import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.admin.TenantCreate;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
+import dev.hawser.cli.admin.TrustExport;
 import dev.hawser.cli.bench.BenchCommand;
 import dev.hawser.cli.bench.MergeCommand;
 import dev.hawser.cli.bench.PrepareCommand;
@@ -58,6 +59,7 @@ final class Commands {
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
             "keys", "Rotate or revoke keys, or recover from their theft.",
+            "trust", "Hand out what HTTPS callers and auditors need to trust the cluster.",
             "shards", "Change where shards live.");
 
     private Commands() {}
@@ -97,6 +99,7 @@ final class Commands {
         routes.add(new Route("keys enrol", KeysEnrol.class));
         routes.add(new Route("keys recover", KeysRecover.class));
         routes.add(new Route("keys split", KeysSplit.class));
+        routes.add(new Route("trust export", TrustExport.class));
         routes.add(new Route("shards move", ShardsMove.class));
         routes.add(new Route("shards rebalance", ShardsRebalance.class));
         routes.add(new Route("audit", Audit.class));

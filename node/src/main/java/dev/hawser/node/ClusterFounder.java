@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and {@code ca.pem}. */
+/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and those of {@link TrustFolder}. */
 public final class ClusterFounder {
     private static final int PROFILE_SEEDS = 16;
 
@@ -64,7 +64,7 @@ public final class ClusterFounder {
         } catch (UncheckedIOException e) {
             throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
         }
-        Files.writeString(out.resolve("ca.pem"), Der.pem(List.of(authority.ca())));
+        TrustFolder.write(out, genesis.cluster(), genesis.topology(), 0, List.of(authority));
         int seeds = Math.min(PROFILE_SEEDS, nodes.size());
         Profile admin = new Profile(genesis.cluster().toString(),
                 IntStream.range(0, seeds).mapToObj(i -> nodes.get(i * nodes.size() / seeds).client()).toList(),

@@ -17,10 +17,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code keys rotate}. */
-@Command(description = "Give nodes new keys, with no restart. Returns when the old keys are retired, or names who is still on them. It is safe to interrupt and run again.")
+@Command(description = "Give nodes new keys, with no restart. Returns when no client can believe the old keys, or names who is still on them. It is safe to interrupt and run again.")
 public final class KeysRotate extends HawserCommand {
     record Rotated(boolean finished, int authority, Set<Integer> rotated, List<Integer> nodesOnOldKeys,
-            List<Integer> shardsOnOldKeys) {}
+            List<Integer> shardsOnOldKeys, Set<Integer> awaited) {}
 
     @Option(names = "--all", description = "Every node's keys.")
     private boolean all;
@@ -47,13 +47,14 @@ public final class KeysRotate extends HawserCommand {
             Rotation rotation = new Rotation(admin, authority);
             rotation.start(status, due(status, authority, rotation));
             Rotation.Remaining remaining = rotation.await(new Deadline(Duration.ofSeconds(seconds)), terminal());
-            ProfileFile.refreshRetirements(profilePath(), admin, terminal());
+            TrustFiles.refresh(admin, profilePath(), terminal());
             if (newAuthority && remaining.none()) {
                 AuthorityChange.finish(admin, profilePath());
             }
             Set<Integer> rotated = new TreeSet<>(rotation.issued());
             remaining.nodes().forEach(rotated::remove);
-            print(new Rotated(remaining.none(), authority.epoch(), rotated, remaining.nodes(), remaining.shards()),
+            print(new Rotated(remaining.none(), authority.epoch(), rotated, remaining.nodes(), remaining.shards(),
+                    remaining.unconfirmed()),
                     describe(authority, rotated, remaining));
             if (!remaining.none()) {
                 exitFailed();
@@ -92,6 +93,13 @@ public final class KeysRotate extends HawserCommand {
         if (!remaining.shards().isEmpty()) {
             lines.add("The retirement is yet to commit in " + Names.shards(remaining.shards())
                     + "; `hawser status` says why.");
+        }
+        if (!remaining.unconfirmed().isEmpty()) {
+            lines.add(Retirement.whyIncomplete(remaining.unconfirmed(),
+                    "hawser keys rotate " + (newAuthority ? "--authority" : "--node N")));
+        }
+        if (remaining.none()) {
+            lines.add(TrustFiles.HAND_OUT);
         }
         if (newAuthority) {
             lines.add(new AuthoritySecrets(profilePath()).location() + " now holds the only copy of authority " + authority.epoch()

@@ -35,9 +35,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One of four nodes lies to an operator whose commands ask it first. What they report must still be so. */
+@ExtendWith(ShortWaits.class)
 class LyingMemberTest {
     private static final int LIAR = 2;
 

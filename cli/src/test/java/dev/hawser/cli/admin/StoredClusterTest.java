@@ -11,6 +11,7 @@ import dev.hawser.cli.Json;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
 import dev.hawser.client.Profile;
 import dev.hawser.storage.disk.Checksums;
+import dev.hawser.transport.TlsKey;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -28,9 +29,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What release 0.1.0 stored must open whole, and anything in a newer format must be refused. See compat/README.md. */
+@ExtendWith(ShortWaits.class)
 class StoredClusterTest {
     private static final Path STORED = Path.of("../compat/format-1");
     private static final List<String> STAGES = List.of("founded", "rotated", "moved", "removed");
@@ -118,6 +121,21 @@ class StoredClusterTest {
             assertEquals(List.of(), Profile.load(cluster.profile).authorities());
         }
         cluster.ok("tenant create initech");
+    }
+
+    /** Its certificates have random serial numbers, and its roots may not sign a revocation list. */
+    @Test
+    void itsCertificatesAreRefusedOverHttpsOnceTheirNodeIsRemoved() throws Exception {
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+        TlsKey removed = cluster.running(4).keys().tls();
+        cluster.ok("node remove 4");
+        cluster.ok("trust export --out " + dir);
+
+        String roots = dir.resolve("ca.pem").toString();
+        assertEquals(HttpsTrustTest.CERTIFICATE_REFUSED, HttpsTrustTest.curl(removed, "--cacert", roots));
+        assertEquals(HttpsTrustTest.TRUSTED, HttpsTrustTest.curl(cluster.running(2).keys().tls(), "--cacert", roots,
+                "--crlfile", dir.resolve("crl.pem").toString()));
     }
 
     @Test

@@ -1,0 +1,72 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Lease;
+import dev.hawser.client.Profile;
+import dev.hawser.client.files.TrustRootFile;
+import dev.hawser.node.admin.DirectoryMark;
+import dev.hawser.node.admin.DirectoryView;
+import dev.hawser.wire.WireWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When the commands that retire keys and credentials say that they are done. */
+class RetirementTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aRemovalIsCompleteOnlyWhenNoMajorityIsUnawareAndTheLeasesHaveRunOut() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 2, Map.of())) {
+            JsonNode ordered = cluster.ok("node remove 5 --no-wait --json").json();
+            assertFalse(ordered.get("finished").asBoolean());
+            assertTrue(cluster.ok("node remove 5 --no-wait").out().contains("not yet complete"));
+            long began = System.nanoTime();
+            assertTrue(cluster.ok("node remove 5 --json").json().get("finished").asBoolean());
+            assertTrue(Duration.ofNanos(System.nanoTime() - began).toMillis() >= Lease.OUTLAST_MILLIS);
+
+            Path out = dir.resolve("handed/out");
+            cluster.ok("trust export --out " + out);
+            for (Path folder : List.of(dir, out)) {
+                assertEquals(List.of(5), TrustRootFile.load(folder.resolve("trust.root")).retirements().removedNodes());
+                assertTrue(Files.readString(folder.resolve("crl.pem")).startsWith("-----BEGIN X509 CRL"));
+            }
+            assertEquals(List.of(5), Profile.load(cluster.profile).retirements().removedNodes());
+
+            // With nodes 4 and 5, it would be a majority of the founding generation.
+            cluster.misreport(3, "directory-mark", _ -> {
+                WireWriter old = new WireWriter();
+                DirectoryMark.of(3, new DirectoryView(0, 0, cluster.running(3).engine().directory().genesis().topology()))
+                        .write(old);
+                return old.toBytes();
+            });
+            cluster.refused("keys revoke --node 4", "because node 3 did not confirm");
+        }
+    }
+
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aCredentialsRevocationNamesEveryNodeThatMayHonourIt() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 2, Map.of())) {
+            String key = cluster.ok("tenant create acme --json").json().get("key").asText();
+            cluster.stop(4, 5);
+            cluster.ok("node remove 5 --no-wait");
+
+            JsonNode atOnce = cluster.ok("credential revoke --no-wait --json " + key).json();
+            assertEquals("[4,5]", atOnce.get("may_honour").toString());
+            JsonNode waited = cluster.ok("credential revoke --json " + key).json();
+            assertEquals("[4]", waited.get("unconfirmed").toString());
+            assertEquals("[]", waited.get("may_honour").toString());
+        }
+    }
+}
