@@ -25,6 +25,8 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What holds the indexes](index-store.md)
 - [Each seal carries its key's enrolment](keys-carry-their-enrolment.md)
 - [A leader that cannot serve](giving-way.md)
+- [HTTPS callers and retired certificates](https-revocation.md)
+- [When a removal is complete](removal.md)
 - [Links and lanes](links-and-lanes.md)
 - [The loop waits for memory](cache-misses.md)
 - [A review by a model that did not write the code](model-review.md)
