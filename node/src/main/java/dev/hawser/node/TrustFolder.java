@@ -44,7 +44,7 @@ public final class TrustFolder {
 
     /** PEM allows text outside its blocks. It lets {@code verify} name the cluster once the first authority is gone. */
     private static String heading(Hash cluster) {
-        return "Hawser cluster " + cluster + "\n";
+        return "# Hawser cluster " + cluster + "\n";
     }
 
     private static void replace(Path file, String text) throws IOException {
