@@ -63,8 +63,10 @@ class KeyFaultsTest {
                     s.until("the key is in use", () -> s.e.signer().enrolment().rank() > 1);
                     s.operator.order(changes.toArray(Change[]::new));
                     s.until("every log has retired the old key",
-                            () -> held.stream().allMatch(shard -> history.roster(shard).member(s.e.node).keyFloor() > 1));
-                    assertTrue(held.stream().anyMatch(shard -> history.roster(shard).target() == 0), "a copy still waits");
+                            () -> held.stream()
+                                    .allMatch(shard -> history.roster(shard).member(s.e.node).keyFloor() > 1));
+                    assertTrue(held.stream().anyMatch(shard -> history.roster(shard).target() == 0),
+                            "a copy still waits");
                 });
     }
 

@@ -103,7 +103,8 @@ public final class CredentialRevoke extends AdminCommand {
         for (Outcome order : orders) {
             long millis = Settings.CUT_OFF_MILLIS - Math.max(0, now - order.timeMillis());
             if (millis > 0) {
-                removed.stream().filter(node -> node.since() == order.index()).forEach(node -> left.put(node.id(), millis));
+                removed.stream().filter(node -> node.since() == order.index())
+                        .forEach(node -> left.put(node.id(), millis));
             }
         }
         return left;

@@ -76,7 +76,9 @@ public final class KeysRevoke extends AdminCommand {
         }
         print(new Revoked(cutOff, unconfirmed, finished), "Revoked the keys of " + Names.nodes(cutOff) + "."
                 + " `hawser keys enrol --node N` brings a node back.\n"
-                + (finished ? TrustFiles.HAND_OUT : Retirement.whyIncomplete(retirement.awaited(), "hawser keys revoke --node N")));
+                + (finished
+                        ? TrustFiles.HAND_OUT
+                        : Retirement.whyIncomplete(retirement.awaited(), "hawser keys revoke --node N")));
         if (!finished) {
             exitFailed();
         }

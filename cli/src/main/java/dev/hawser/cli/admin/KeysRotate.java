@@ -102,7 +102,8 @@ public final class KeysRotate extends HawserCommand {
             lines.add(TrustFiles.HAND_OUT);
         }
         if (newAuthority) {
-            lines.add(new AuthoritySecrets(profilePath()).location() + " now holds the only copy of authority " + authority.epoch()
+            lines.add(new AuthoritySecrets(profilePath()).location() + " now holds the only copy of authority "
+                    + authority.epoch()
                     + "'s secret. Back it up.");
         }
         return String.join("\n", lines);

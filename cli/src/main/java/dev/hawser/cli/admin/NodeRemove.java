@@ -56,7 +56,8 @@ public final class NodeRemove extends AdminCommand {
         TrustFiles.refresh(admin, adminProfile(), terminal());
         if (!retirement.awaited().isEmpty()) {
             print(new Removed(node, held.size(), false, retirement.awaited()),
-                    "Ordered the removal of node " + node + ". " + Retirement.whyIncomplete(retirement.awaited(), "hawser node remove " + node));
+                    "Ordered the removal of node " + node + ". "
+                            + Retirement.whyIncomplete(retirement.awaited(), "hawser node remove " + node));
             exitFailed();
             return;
         }

@@ -23,7 +23,8 @@ final class Retirement {
 
     /** The first wait. The second starts to run when this succeeds, so call it before other waits. */
     void confirm() throws InterruptedException {
-        if (leases == null && spread.await(unheard -> majorities.among(unheard).isEmpty(), new Deadline(Spread.PATIENCE))) {
+        if (leases == null
+                && spread.await(unheard -> majorities.among(unheard).isEmpty(), new Deadline(Spread.PATIENCE))) {
             leases = Spread.expiryOf(Lease.OUTLAST_MILLIS);
         }
     }

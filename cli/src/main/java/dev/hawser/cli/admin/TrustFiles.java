@@ -47,7 +47,8 @@ final class TrustFiles {
         List<Integer> indistinct = Revocations.indistinct(topology);
         if (!indistinct.isEmpty()) {
             terminal.note("hawser: release 0.1.0 gave the current and the retired certificates of "
-                    + Names.nodes(indistinct) + " one name, so ca.pem accepts both; run `hawser keys rotate --authority`");
+                    + Names.nodes(indistinct)
+                    + " one name, so ca.pem accepts both; run `hawser keys rotate --authority`");
         }
         return new Written(view.version(), indistinct);
     }

@@ -61,14 +61,17 @@ class HttpsTrustTest {
 
     static int curl(TlsKey key, String... options) throws Exception {
         return serving(key, url -> new ProcessBuilder(
-                Stream.concat(Stream.of("curl", "-s", "-o", "/dev/null", "--noproxy", "*", "-m", "60", url), Stream.of(options))
-                        .toList()).start().waitFor());
+                Stream.concat(Stream.of("curl", "-s", "-o", "/dev/null", "--noproxy", "*", "-m", "60", url),
+                        Stream.of(options))
+                        .toList())
+                .start().waitFor());
     }
 
     private int callFromJava(TlsKey key) throws Exception {
         try (HttpClient http = JdkHttps.client(dir)) {
             return serving(key, url -> http
-                    .send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.discarding()).statusCode());
+                    .send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.discarding())
+                    .statusCode());
         }
     }
 

@@ -46,7 +46,8 @@ class RetirementTest {
             // With nodes 4 and 5, it would be a majority of the founding generation.
             cluster.misreport(3, "directory-mark", _ -> {
                 WireWriter old = new WireWriter();
-                DirectoryMark.of(3, new DirectoryView(0, 0, cluster.running(3).engine().directory().genesis().topology()))
+                DirectoryMark
+                        .of(3, new DirectoryView(0, 0, cluster.running(3).engine().directory().genesis().topology()))
                         .write(old);
                 return old.toBytes();
             });

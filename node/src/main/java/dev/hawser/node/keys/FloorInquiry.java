@@ -93,7 +93,8 @@ public final class FloorInquiry implements AutoCloseable {
                 member, trust::keyFloor, Sockets.HANDSHAKE_MILLIS, new NoticeReader(stated)).thenAccept(connection -> {
                     // A key in force gets no notice.
                     var _ = loop.schedule(connection::close, RelayGuard.NOTICE_MILLIS, TimeUnit.MILLISECONDS);
-                    var _ = stated.thenAccept(floor -> heard(member, new Answer(connection.node().rank(), floor), first));
+                    var _ = stated
+                            .thenAccept(floor -> heard(member, new Answer(connection.node().rank(), floor), first));
                 });
     }
 

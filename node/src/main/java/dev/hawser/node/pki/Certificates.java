@@ -129,7 +129,9 @@ final class Certificates {
         KeyPurposeId[] purposes = node
                 ? new KeyPurposeId[]{KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
                 : new KeyPurposeId[]{KeyPurposeId.id_kp_clientAuth};
-        X500Principal subject = node ? nodeName(identity.node(), identity.rank()) : new X500Principal("CN=Hawser client");
+        X500Principal subject = node
+                ? nodeName(identity.node(), identity.rank())
+                : new X500Principal("CN=Hawser client");
         BigInteger serial = node ? nodeSerial(identity.node(), identity.rank()) : randomSerial();
         return sign(issuer, serial, subject, key, expiry, builder -> builder
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -144,13 +146,15 @@ final class Certificates {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     }
 
-    private static X509Certificate sign(Authority issuer, BigInteger serial, X500Principal subject, PublicKey key, Instant expiry,
+    private static X509Certificate sign(Authority issuer, BigInteger serial, X500Principal subject, PublicKey key,
+            Instant expiry,
             Extensions extensions) {
         return sign(issuer.ca().getSubjectX500Principal(), new KeyPair(issuer.ca().getPublicKey(), issuer.caKey()),
                 serial, subject, key, expiry, extensions);
     }
 
-    private static X509Certificate sign(X500Principal issuer, KeyPair issuerKeys, BigInteger serial, X500Principal subject, PublicKey key,
+    private static X509Certificate sign(X500Principal issuer, KeyPair issuerKeys, BigInteger serial,
+            X500Principal subject, PublicKey key,
             Instant expiry, Extensions extensions) {
         try {
             JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
@@ -168,6 +172,7 @@ final class Certificates {
     }
 
     private static ContentSigner signer(PrivateKey key) throws OperatorCreationException {
-        return new JcaContentSignerBuilder("SHA256withECDSA").setProvider(AmazonCorrettoCryptoProvider.INSTANCE).build(key);
+        return new JcaContentSignerBuilder("SHA256withECDSA").setProvider(AmazonCorrettoCryptoProvider.INSTANCE)
+                .build(key);
     }
 }

@@ -64,7 +64,8 @@ public final class Revocations {
     private static LongStream retiredRanks(Topology topology, NodeEntry node) {
         int last = node.removed() ? node.lastEpoch() + UNRECORDED_KEYS : KeyRank.epoch(node.keyFloor());
         return IntStream.range(topology.authorityFloor(), topology.authorities().size()).boxed()
-                .flatMapToLong(authority -> IntStream.rangeClosed(1, last).mapToLong(epoch -> KeyRank.of(authority, epoch)))
+                .flatMapToLong(
+                        authority -> IntStream.rangeClosed(1, last).mapToLong(epoch -> KeyRank.of(authority, epoch)))
                 .filter(rank -> rank < node.keyFloor());
     }
 
