@@ -17,6 +17,8 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Client routing and retries](client-routing-and-retries.md)
 - [Cursors that know their history, and positions that only move on](cursors-and-positions.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
+- [Exactly once by id, however a retry is grouped](regrouped-retries.md)
+- [One idea of an event, of a CSV file, and of a page of a list](ordinary-input.md)
 - [Elections under overload](election-storms.md)
 - [Timing every feature, and what HTTP costs](features.md)
 - [Feeds are pulled, a shard's page at a time](feeds.md)

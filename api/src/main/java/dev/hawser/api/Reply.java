@@ -18,11 +18,6 @@ public sealed interface Reply {
      * @param written how many of them this request added; those before them were already in the stream
      */
     record Appended(long version, String token, int written) implements Reply {
-        /** For an append of one event. */
-        public Appended(long version, String token, boolean duplicate) {
-            this(version, token, duplicate ? 0 : 1);
-        }
-
         /** Whether every event was already there. */
         public boolean duplicate() {
             return written == 0;

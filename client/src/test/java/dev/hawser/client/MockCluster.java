@@ -202,13 +202,13 @@ final class MockCluster implements AutoCloseable {
         List<Event> events = streams.computeIfAbsent(append.stream(), name -> new ArrayList<>());
         int repeat = events.indexOf(append.events().get(0));
         if (repeat >= 0) {
-            return new Reply.Appended(repeat + 1L, "token", true);
+            return new Reply.Appended(repeat + 1L, "token", 0);
         }
         if (append.expectedVersion() >= 0 && append.expectedVersion() != events.size()) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "conflict", 0, events.size());
         }
         events.addAll(append.events());
-        return new Reply.Appended(events.size(), "token", false);
+        return new Reply.Appended(events.size(), "token", 1);
     }
 
     private Reply page(int node, Request.Read read) {

@@ -30,7 +30,7 @@ class OutcomeTest extends ClientFixture {
         await(() -> !cluster.events("s").isEmpty());
         cluster.node(1).kill();
         cluster.leader = 2;
-        assertEquals(new Reply.Appended(1, "token", true), append.join());
+        assertEquals(new Reply.Appended(1, "token", 0), append.join());
         assertEquals(1, cluster.events("s").size());
     }
 
@@ -61,8 +61,8 @@ class OutcomeTest extends ClientFixture {
         Request.Read read = new Request.Read(MockCluster.KEY, "t", "s", 0, 1, false, null);
         cluster.script = (node, request) -> node == 1 && (request instanceof Request.Read
                 || (request instanceof Request.Append append && append.events().equals(late.events())))
-                ? MockCluster.SILENCE
-                : request instanceof Request.Append ? refusal(ErrorCode.UNAVAILABLE) : null;
+                        ? MockCluster.SILENCE
+                        : request instanceof Request.Append ? refusal(ErrorCode.UNAVAILABLE) : null;
 
         // This answer comes first, and holds the client's thread until the append's deadline has passed.
         client.atNode(1).send(read,

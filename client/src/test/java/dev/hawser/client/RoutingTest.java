@@ -242,7 +242,7 @@ class RoutingTest extends ClientFixture {
         SslContext tls = profile.tls();
         try (HawserClient forwarder = HawserClient.forwarding(profile.cluster(), () -> tls,
                 PATIENT.withRoutes(cluster::routes))) {
-            assertEquals(new Reply.Appended(1, "token", false),
+            assertEquals(new Reply.Appended(1, "token", 1),
                     forwarder.send(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a"))).join());
             int appends = cluster.got(Request.Append.class).size();
             assertFails(ErrorCode.UNAUTHENTICATED, () -> forwarder.withKey("other").append("t", "s", event("b")));

@@ -93,7 +93,7 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
         until("all arrive", () -> held.size() == 5000);
         List.copyOf(held).reversed().forEach(Runnable::run);
         until("all are answered", () -> replies.size() == 5000);
-        replies.forEach((id, reply) -> assertEquals(new Reply.Appended(1, "key" + id, false), reply));
+        replies.forEach((id, reply) -> assertEquals(new Reply.Appended(1, "key" + id, 1), reply));
     }
 
     @Test

@@ -44,7 +44,7 @@ class RemovedSeedTest {
             Queue<Request> seen = new ConcurrentLinkedQueue<>();
             ClientPort port = new ClientPort(_ -> (request, reply) -> {
                 seen.add(request);
-                reply.accept(request instanceof Request.Routes ? alone : new Reply.Appended(2, "false", false));
+                reply.accept(request instanceof Request.Routes ? alone : new Reply.Appended(2, "false", 1));
             }, 0, _ -> {});
             Profile admin = cluster.founded().admin();
             try (HawserClient client = HawserClient.connect(admin.withKey(admin.key()))) {

@@ -216,7 +216,7 @@ class LostWritesTest {
         Stage.play(10, 1, s -> {
             Request.Append append = s.newAppend(1, 100);
             Reply.Appended first = s.commit(s.nodes, append);
-            Reply.Appended repeat = new Reply.Appended(first.version(), first.token(), true);
+            Reply.Appended repeat = new Reply.Appended(first.version(), first.token(), 0);
             s.a.kill();
             assertEquals(repeat, s.commit(s.nodes, append));
             s.nodes.forEach(Machine::cutPower);

@@ -39,6 +39,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -190,6 +191,14 @@ class SameEventsTest {
                         .of(outcome(post("http", "s", bytes)), byJava("java", "s", new Event("e", "", bytes, true)),
                                 byCommand("command", "s", new Event("e", "", bytes, true)))
                         .forEach(outcome -> assertTrue(outcome.contains(cause), outcome)));
+
+        ByteArrayOutputStream deflated = new ByteArrayOutputStream();
+        try (DeflaterOutputStream out = new DeflaterOutputStream(deflated)) {
+            out.write(body.getBytes(UTF_8));
+        }
+        String outcome = outcome(send(request("http", "s").header("Content-Encoding", "deflate")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(deflated.toByteArray()))));
+        assertTrue(outcome.contains("compressed with deflate"), outcome);
     }
 
     @Test

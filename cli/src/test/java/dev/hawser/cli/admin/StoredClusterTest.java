@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.transport.TlsKey;
@@ -111,6 +114,8 @@ class StoredClusterTest {
         assertEquals(1, append(cluster.dir.resolve("revoked.profile"), "{}", "acme account-7").exit());
         assertEquals(5, append(cluster.dir.resolve("acme.profile"), "{}", "acme account-7 --expect 4").json()
                 .path("version").asInt());
+
+        assertRetriesMayRegroupTheNumbers();
 
         cluster.ok("keys rotate --all");
         cluster.ok("receipt acme account-7 5 --out " + dir.resolve("new.receipt"));
@@ -226,6 +231,18 @@ class StoredClusterTest {
 
     private JsonNode verify(String subject) throws IOException {
         return cluster.ok("verify --json --trust " + STORED.resolve("ca.pem") + " " + subject).json();
+    }
+
+    /** They were stored in three appends of 700. */
+    private void assertRetriesMayRegroupTheNumbers() throws IOException {
+        List<Event> numbers = IntStream.rangeClosed(1399, 2101).mapToObj(Integer::toString)
+                .map(number -> Event.json(number, "", number)).toList();
+        try (HawserClient client = HawserClient.connect(Profile.load(cluster.profile))) {
+            Reply.Appended repeat = client.append("bulk", "numbers", numbers.subList(0, 2));
+            assertEquals(List.of(1401L, 0), List.of(repeat.version(), repeat.written()));
+            Reply.Appended more = client.append("bulk", "numbers", 1399, numbers);
+            assertEquals(List.of(2102L, 2), List.of(more.version(), more.written()));
+        }
     }
 
     private void assertAllNumbersAt(int... nodes) {

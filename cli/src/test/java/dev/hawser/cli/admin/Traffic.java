@@ -53,7 +53,7 @@ final class Traffic implements AutoCloseable {
                 assertEquals(each.event(), client.read("traffic", each.stream(), byToken).events().getFirst().event());
             }
             Written first = written.join().getFirst();
-            assertEquals(new Reply.Appended(1, first.result().token(), true),
+            assertEquals(new Reply.Appended(1, first.result().token(), 0),
                     client.append("traffic", first.stream(), List.of(first.event())));
         }
     }

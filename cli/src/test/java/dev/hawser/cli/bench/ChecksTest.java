@@ -171,7 +171,7 @@ class ChecksTest {
         cluster.tamper = (_, honest) -> {
             Reply reply = honest.get();
             return reply instanceof Reply.Appended first && first.duplicate()
-                    ? new Reply.Appended(first.version() + 1, first.token(), true)
+                    ? new Reply.Appended(first.version() + 1, first.token(), 0)
                     : reply;
         };
         assertCaught("did not return the first result");

@@ -32,13 +32,13 @@ final class FakeCluster implements Driver {
         List<Event> events = streams.computeIfAbsent(append.stream(), _ -> new ArrayList<>());
         int repeat = events.indexOf(append.events().getFirst()) + 1;
         if (repeat > 0) {
-            return new Reply.Appended(repeat, "t" + repeat, true);
+            return new Reply.Appended(repeat, "t" + repeat, 0);
         }
         if (append.expectedVersion() >= 0 && append.expectedVersion() != events.size()) {
             return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "conflict", 0, events.size());
         }
         events.addAll(append.events());
-        return new Reply.Appended(events.size(), "t" + events.size(), false);
+        return new Reply.Appended(events.size(), "t" + events.size(), 1);
     }
 
     /** Forward pages hold at most seven events, so that scans take several. */

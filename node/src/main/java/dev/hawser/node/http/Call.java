@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param reservation lasts until the reply has left
  */
 record Call(Target target, HttpHeaders headers, byte[] body, Executor loop, Reservation reservation) {
+    /** Only these, because some programs put a character set in that header. */
+    private static final Set<String> COMPRESSIONS = Set.of("gzip", "x-gzip", "deflate", "br", "zstd", "compress");
+
+    Call {
+        String coding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "").toLowerCase(Locale.ROOT);
+        if (body.length > 0 && COMPRESSIONS.contains(coding)) {
+            throw Problem.badRequest("the body is compressed with " + coding + "; send it without Content-Encoding");
+        }
+    }
+
     static @Nullable String credentials(HttpHeaders headers, String scheme) {
         String value = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         int length = scheme.length();

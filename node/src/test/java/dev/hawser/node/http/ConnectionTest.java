@@ -85,7 +85,7 @@ class ConnectionTest implements Backend {
         EmbeddedChannel channel = open();
         assertEquals("", exchange(channel, post("good", BODY.length()) + BODY + get("/nowhere") + get("/healthz")));
         assertFalse(channel.config().isAutoRead());
-        String out = answer(channel, new Reply.Appended(1, "tok", false));
+        String out = answer(channel, new Reply.Appended(1, "tok", 1));
         assertTrue(out.matches("(?s)HTTP/1.1 201.*HTTP/1.1 404.*HTTP/1.1 200.*"), out);
         assertTrue(channel.isOpen() && channel.config().isAutoRead());
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ForwarderTest {
     private static final Request APPEND = new Request.Append("key", "t", "s", 0, List.of());
     private static final Request TOKEN_READ = new Request.Read("key", "t", "s", 0, 1, false, "token");
-    private static final Reply SERVED = new Reply.Appended(1, "token", false);
+    private static final Reply SERVED = new Reply.Appended(1, "token", 1);
 
     @Test
     void whatThisNodeCannotServeIsPassedOn() {
