@@ -76,13 +76,13 @@ public final class ReadAhead {
             // No replica has compared a guess with what this reader saw, so the page itself must show it.
             return take(shard, feed.after(), feed.limit()).thenCompose(held -> held != null
                     && feed.seen().matches(held.anchorAt(feed.seen().index()))
-                    ? CompletableFuture.completedFuture(held)
-                    : sender.send(feed).thenApply(reply -> {
-                        if (reply instanceof Reply.FeedPage page) {
-                            fetched(shard, feed.after(), feed.limit(), page);
-                        }
-                        return reply;
-                    }));
+                            ? CompletableFuture.completedFuture(held)
+                            : sender.send(feed).thenApply(reply -> {
+                                if (reply instanceof Reply.FeedPage page) {
+                                    fetched(shard, feed.after(), feed.limit(), page);
+                                }
+                                return reply;
+                            }));
         };
     }
 
@@ -173,7 +173,8 @@ public final class ReadAhead {
 
     private synchronized void sweep() {
         long now = System.nanoTime();
-        tracks.entrySet().stream().filter(each -> scheduler.isClosed() || now - each.getValue().usedAt() >= IDLE_NANOS).map(Map.Entry::getKey)
+        tracks.entrySet().stream().filter(each -> scheduler.isClosed() || now - each.getValue().usedAt() >= IDLE_NANOS)
+                .map(Map.Entry::getKey)
                 .toList().forEach(this::forget);
         sweeping = false;
         sweepLater();

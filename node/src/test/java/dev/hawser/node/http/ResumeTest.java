@@ -76,7 +76,8 @@ class ResumeTest {
         String path = "/v1/tenants/copied/feed";
         assertEquals("400 bad_token", cluster.get(1, key, path + "?cursor=" + cursor).problem());
         assertEquals("400 bad_token", cluster.send(eventSource(2, key, path + "?cursor=" + cursor)).problem());
-        assertEquals("400 bad_token", cluster.send(eventSource(3, key, path).header("Last-Event-ID", cursor)).problem());
+        assertEquals("400 bad_token",
+                cluster.send(eventSource(3, key, path).header("Last-Event-ID", cursor)).problem());
         Feeds feeds = Feeds.of(cluster.nodes.admin());
         FeedScope scope = FeedScope.ofTenant("copied");
         assertEquals(ErrorCode.BAD_TOKEN,
