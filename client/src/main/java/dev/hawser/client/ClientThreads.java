@@ -32,7 +32,7 @@ final class ClientThreads implements Scheduler {
             task -> new OwnThread(task, "hawser-client-feeds"));
     private final ExecutorService callbacks = Executors
             .newCachedThreadPool(task -> new OwnThread(task, "hawser-client-callback"));
-    private final Set<CompletableFuture<Void>> timers = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> timers = ConcurrentHashMap.newKeySet();
 
     ClientThreads(BooleanSupplier onIoThread) {
         this.onIoThread = onIoThread;
@@ -48,16 +48,17 @@ final class ClientThreads implements Scheduler {
     public Future<?> schedule(Runnable task, long millis) {
         CompletableFuture<Void> due = new CompletableFuture<>();
         CompletableFuture<Void> unused = due.thenRun(task);
-        timers.add(due);
+        Runnable fire = () -> due.complete(null);
+        timers.add(fire);
         try {
-            Future<?> timer = worker.schedule(() -> due.complete(null), millis, TimeUnit.MILLISECONDS);
+            Future<?> timer = worker.schedule(fire, millis, TimeUnit.MILLISECONDS);
             unused = due.whenComplete((done, cancelled) -> {
-                timers.remove(due);
+                timers.remove(fire);
                 timer.cancel(false);
             });
         } catch (RejectedExecutionException closed) {
-            timers.remove(due);
-            due.complete(null);
+            timers.remove(fire);
+            fire.run();
         }
         return due;
     }
@@ -82,7 +83,7 @@ final class ClientThreads implements Scheduler {
 
     void close() {
         worker.shutdown();
-        timers.forEach(due -> due.complete(null));
+        timers.forEach(Runnable::run);
         callbacks.shutdown();
         if (onIoThread.getAsBoolean() || Thread.currentThread() instanceof OwnThread) {
             return;
