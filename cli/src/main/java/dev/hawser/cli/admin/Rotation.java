@@ -63,7 +63,13 @@ final class Rotation {
 
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
     static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys) {
-        return authority.issue(admin.cluster(), node.id(), node.nextEpoch(rankInUse), keys,
+        int epoch = node.nextEpoch(rankInUse);
+        // A thief can use up a node's epochs. Under a newer authority, any epoch outranks them.
+        if (epoch > KeyRank.MAX_EPOCH / 2
+                && authority.epoch() > KeyRank.authority(Math.max(node.newestRank(), rankInUse))) {
+            epoch = 1;
+        }
+        return authority.issue(admin.cluster(), node.id(), epoch, keys,
                 Authority.hostsOf(node.spec()));
     }
 

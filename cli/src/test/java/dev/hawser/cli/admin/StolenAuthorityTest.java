@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.KeyRank;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.Change;
 import dev.hawser.directory.Topology;
 import dev.hawser.node.pki.Authority;
 import dev.hawser.node.pki.AuthorityFile;
+import dev.hawser.node.pki.SecretKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +68,11 @@ class StolenAuthorityTest {
             // The thief also has a successor that an interrupted rotation saved.
             new AuthoritySecrets(cluster.profile).update(held -> List.of(held.getFirst(), held.getFirst().next()));
             Path thief = steal(cluster);
+            try (Admin admin = Admin.connect(thief)) {
+                // No key can follow this one under the same authority.
+                admin.order(List.of(new Change.IssueKey(admin.authority().issue(admin.cluster(), 2, KeyRank.MAX_EPOCH,
+                        SecretKeys.generate().publicKeys(), List.of()))));
+            }
             cluster.stop(3);
 
             Lockout.carryOut(cluster.profile);
