@@ -42,6 +42,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Placement in a few replica sets](placement.md)
 - [What we took from prior art and the first measurements](prior-art-and-measurements.md)
 - [Proving who the members were](proofs-by-attestation.md)
+- [Proofs that retired keys cannot forge, and exports that cannot end early](proofs-after-retirement.md)
 - [A JVM command that starts quickly](quick-starts.md)
 - [Queueing a heavy tenant before the flush](fair-queue.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)

@@ -30,7 +30,7 @@ from 3,255 to 6,967 bytes over two removals of directory members and a rotation 
 
 **The costs.** A receipt needs a majority of the directory, which appends and reads do not. The genesis is in every
 proof, so that a bare cluster id can be the root. Retired keys can still make proofs; only a root that is newer than the
-retirement could stop that, and then the root would not be "pinned once".
+retirement could stop that, and then the root would not be "pinned once". [Such a root came later](proofs-after-retirement.md).
 
 **Exports carry no leader's seals.** Seals would name the altered entry even when an attacker has recomputed the chain
 after it, at about 400 bytes and one signature check for each run. Without them such a file is still refused, at the

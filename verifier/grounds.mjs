@@ -36,6 +36,7 @@ export class Grounds {
       (current, handover) => this.#handOver(current, handover), { generation: 0n, members: founders });
     const statement = H('hw1.attestation', this.#cluster, grounds.attestation.encoded);
     this.#requireMajority(grounds.seals, directory.members, statement, 'the attestation');
+    this.#requireAsManyAsNow(directory, grounds.seals, 'the attestation');
     this.attestation = grounds.attestation;
   }
 
@@ -102,8 +103,16 @@ export class Grounds {
     const named = this.#root.directoryMembers.get(roster.target);
     require(!named || named.join() === roster.incoming.join(), 'a handover is to members that the trust root denies');
     this.#requireMajority(checkpoint.seals, current.members, this.#statement(claim), 'a handover', Boolean(named));
+    if (!named) this.#requireAsManyAsNow(current, checkpoint.seals, 'a handover');
     require(roster.target > current.generation, 'a handover leads to no later generation');
     return { generation: roster.target, members: roster.incoming };
+  }
+
+  #requireAsManyAsNow({ generation, members }, seals, what) {
+    const newest = [...this.#root.directoryMembers.keys()].reduce((a, b) => (a > b ? a : b), generation);
+    const signed = members.filter((node) => seals.some(({ signer }) => signer.node === node && !this.#root.isRetired(signer)));
+    require(newest === generation || signed.length * 2 > this.#root.directoryMembers.get(newest).length,
+      `${what} is by fewer nodes than the directory has needed since it grew`);
   }
 
   #statement(claim) {

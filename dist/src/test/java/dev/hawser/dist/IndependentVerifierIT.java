@@ -10,8 +10,6 @@ import dev.hawser.api.Event;
 import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.Profile;
-import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.protocol.Shards;
@@ -48,8 +46,8 @@ class IndependentVerifierIT {
             hawser.run("node", "remove", "" + cluster.genesis().voters(Shards.DIRECTORY).getFirst()).ok();
             hawser.run("receipt", "acme", STREAM, "2", "--out", "moved.json").ok();
             hawser.run("export", "acme", "--out", "acme.export", "--challenge", "prüfung 7").ok();
-            Profile profile = Profile.load(cluster.adminProfile());
-            Files.write(dir.resolve("trust.root"), new TrustRootFile(clusterId, profile.retirements()).bytes());
+            hawser.run("trust", "export", "--out", "auditor").ok();
+            Files.copy(dir.resolve("auditor/trust.root"), dir.resolve("trust.root"));
         }
     }
 
@@ -78,7 +76,7 @@ class IndependentVerifierIT {
 
     @Test
     void bothVerifiersJudgeAlikeUnderACurrentRoot() throws Exception {
-        for (String root : List.of("trust.root", "cluster/admin.profile")) {
+        for (String root : List.of("trust.root", "cluster/trust.root", "cluster/admin.profile")) {
             assertAllRefused(2, verify(root, "first.json rotated.json"));
             Installed.in(dir).run("verify", "rotated.json", "--trust", root).fails(1, "rests on retired keys");
             for (String file : List.of("moved.json", "acme.export")) {

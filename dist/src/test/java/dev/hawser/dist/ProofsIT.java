@@ -13,6 +13,8 @@ import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.node.proofs.ProofCalls;
+import dev.hawser.proof.End;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.FolderAudit;
@@ -21,7 +23,9 @@ import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,6 +35,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +53,8 @@ class ProofsIT {
     private static Installed auditor;
     private static String clusterId;
     private static List<Integer> removed;
+    private static String foundersGrounds;
+    private static String longChallenge;
 
     @BeforeAll
     static void takeProofsThenStop() throws Exception {
@@ -80,8 +88,28 @@ class ProofsIT {
             hawser.pipe("1", "append", "acme", "late").ok();
             hawser.run("export", "acme", "--out", "restarted.export", "--challenge", "a later audit").ok();
             removed = directory.subList(0, 2);
+            askWhatIsNotSigned(cluster, directory.get(2));
             cluster.stopAll();
         }
+    }
+
+    private static void askWhatIsNotSigned(LocalCluster cluster, int node) throws IOException {
+        try (HawserClient client = cluster.connect()) {
+            ProofCalls calls = new ProofCalls(client, "acme");
+            foundersGrounds = refusal(calls.grounds(node, IntStream.range(0, 3)
+                    .mapToObj(shard -> new Claim(shard, Position.origin(Hash.parse(clusterId), shard), 0)).toList()));
+            longChallenge = refusal(calls.end(node, 0, "x".repeat(End.MAX_CHALLENGE_BYTES + 1)));
+        }
+    }
+
+    private static String refusal(CompletableFuture<?> call) {
+        return call.handle((_, failure) -> String.valueOf(failure)).join();
+    }
+
+    @Test
+    void nodesSignNoPastGenerationAndNoOverlongChallenge() {
+        assertTrue(foundersGrounds.contains("has moved"), foundersGrounds);
+        assertTrue(longChallenge.contains("1 to 1024 bytes"), longChallenge);
     }
 
     private static void load(LocalCluster cluster) throws IOException {

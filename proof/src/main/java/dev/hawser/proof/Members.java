@@ -1,7 +1,6 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -24,27 +23,32 @@ final class Members {
                 VerifyingKey::verifier);
         signers = new Signers(root.retirements());
         signers.requireAuthorities(chain.authorities());
-        requireMajority(directoryMembers(), grounds.seals(), grounds.attestation().digest(grounds.cluster()),
-                "the directory's statement about the tenant");
+        TrustChain.Generation directory = directoryMembers();
+        String what = "the directory's statement about the tenant";
+        chain.requireMajority(directory.voters(), grounds.seals(), grounds.attestation().digest(grounds.cluster()),
+                what);
+        signers.requireDirectory(directory, grounds.seals(), what);
     }
 
-    private List<Integer> directoryMembers() {
+    private TrustChain.Generation directoryMembers() {
         TrustChain.Generation current = new TrustChain.Generation(0, grounds.genesis().voters(Shards.DIRECTORY));
         for (Handover handover : grounds.handovers()) {
             TrustChain.Generation next = chain.follow(current, handover);
             if (!signers.rootNames(next.number(), next.voters())) {
-                signers.requireMajority(current.voters(), handover.checkpoint().seals(),
+                signers.requireDirectory(current, handover.checkpoint().seals(),
                         "the handover to directory generation " + next.number());
             }
             current = next;
         }
-        return current.voters();
+        return current;
     }
 
     void requireSigned(Checkpoint checkpoint) {
         Claim claim = checkpoint.claim();
         String what = "the checkpoint on shard " + claim.shard() + ", entry " + claim.position().index();
-        requireMajority(voters(claim, what), checkpoint.seals(), claim.digest(grounds.cluster()), what);
+        List<Integer> voters = voters(claim, what);
+        chain.requireMajority(voters, checkpoint.seals(), claim.digest(grounds.cluster()), what);
+        signers.requireMajority(voters, checkpoint.seals(), what);
     }
 
     /** Requires that a majority of the claim's generation answered the challenge, and none from past the claim. */
@@ -77,10 +81,5 @@ final class Members {
                 .filter(seats -> seats.shard() == claim.shard() && seats.generation() == claim.generation())
                 .findFirst().orElseThrow(() -> new ProofException(what + " is by members that nobody attested"))
                 .voters();
-    }
-
-    private void requireMajority(List<Integer> voters, List<Seal> seals, Hash statement, String what) {
-        chain.requireMajority(voters, seals, statement, what);
-        signers.requireMajority(voters, seals, what);
     }
 }

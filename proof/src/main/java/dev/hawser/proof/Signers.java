@@ -6,28 +6,49 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.TrustChain;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Judges signers by the retirements that a trust root knows. A seal does not say when it was made, so a retired key's
  * counts for nothing, whatever it is on.
  */
 record Signers(Retirements known) {
+    private static final String REISSUE = ". If it is honest, the cluster will issue it again";
+
     boolean isRetired(Seal seal) {
         return seal.signer().rank() < known.keyFloor(seal.node());
     }
 
     /** Whether keys in force are a majority. The signatures are for the caller to check. */
     boolean areMajority(List<Integer> voters, List<Seal> seals) {
+        return count(voters, seals) >= Shards.majority(voters.size());
+    }
+
+    private long count(List<Integer> voters, List<Seal> seals) {
         return seals.stream().filter(seal -> !isRetired(seal)).map(Seal::node).distinct().filter(voters::contains)
-                .count() >= Shards.majority(voters.size());
+                .count();
+    }
+
+    /**
+     * A past generation of the directory keeps its keys, so it needs as many signers as the newest does. Otherwise the
+     * node that a cluster grew from could prove anything by itself, for ever.
+     */
+    void requireDirectory(TrustChain.Generation generation, List<Seal> seals, String what) {
+        requireMajority(generation.voters(), seals, what);
+        known.directoryMembers().entrySet().stream().max(Map.Entry.comparingByKey())
+                .filter(newest -> newest.getKey() > generation.number())
+                .ifPresent(newest -> ProofException.require(
+                        count(generation.voters(), seals) >= Shards.majority(newest.getValue().size()),
+                        what + " is by fewer nodes than the directory has needed since it grew" + REISSUE));
     }
 
     void requireMajority(List<Integer> voters, List<Seal> seals, String what) {
         if (!areMajority(voters, seals)) {
             throw new ProofException(what + " rests on retired keys of nodes "
                     + seals.stream().filter(this::isRetired).map(Seal::node).distinct().sorted().toList()
-                    + ". If it is honest, the cluster will issue it again");
+                    + REISSUE);
         }
     }
 

@@ -124,6 +124,18 @@ class RetiredKeysTest {
         verifiers.assertHolds(earlier, receipt(NEWCOMERS));
     }
 
+    @Test
+    void aNodeThatOnceHeldTheDirectoryAloneProvesNothingOnceItHasGrown() throws Exception {
+        List<Integer> alone = List.of(11);
+        world.moveDirectory(alone, founders);
+        byte[] forged = receipt(alone);
+        verifiers.assertHolds(world.retirements(Map.of()), forged);
+        world.moveDirectory(NEWCOMERS, alone);
+        Retirements grown = world.retirements(Map.of());
+        verifiers.assertHolds(grown, receipt(members));
+        verifiers.assertRefused("statement about the tenant is by fewer nodes", grown, forged);
+    }
+
     private Delta nextDelta(List<Integer> signers) {
         Entry order = world.add(Shards.DIRECTORY, world.batch(Id128.ZERO, "", "", 1, Event.json("o", "", "1")));
         return new Delta(List.of(order), world.checkpoint(order, 0, signers));

@@ -75,11 +75,14 @@ public final class Exporter {
             } catch (ProofException tooFewEnds) {
                 // Members that are down or catching up give no end, and those of a shard that has moved do not count.
                 pause(deadline, String.valueOf(tooFewEnds.getMessage()));
+            } catch (ExecutionException noGrounds) {
+                // A shard may have moved since its checkpoint, so that is gathered again too.
+                pause(deadline, passingTrouble(noGrounds));
             }
         }
     }
 
-    private ExportHead gatherHead(String challenge) throws InterruptedException {
+    private ExportHead gatherHead(String challenge) throws InterruptedException, ExecutionException {
         List<Integer> shards = client.locate(calls.tenant()).shards();
         List<List<End>> ends = new ArrayList<>();
         List<Checkpoint> checkpoints = new ArrayList<>();
@@ -94,7 +97,8 @@ public final class Exporter {
             }
         }
         List<Claim> claims = checkpoints.stream().map(Checkpoint::claim).toList();
-        return ExportHead.of(atAnyReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)), checkpoints,
+        return ExportHead.of(atNextReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)).get(),
+                checkpoints,
                 challenge, ends);
     }
 
@@ -158,15 +162,20 @@ public final class Exporter {
             try {
                 return atNextReplica(shard, call).get();
             } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof HawserException refused)) {
-                    throw new IllegalStateException(e.getCause());
-                }
-                if (!refused.code().isPassing()) {
-                    throw givenUp(String.valueOf(refused.getMessage()));
-                }
-                pause(deadline, String.valueOf(refused.getMessage()));
+                pause(deadline, passingTrouble(e));
             }
         }
+    }
+
+    /** Throws unless the call is worth another try. */
+    private static String passingTrouble(ExecutionException failure) {
+        if (!(failure.getCause() instanceof HawserException refused)) {
+            throw new IllegalStateException(failure.getCause());
+        }
+        if (!refused.code().isPassing()) {
+            throw givenUp(String.valueOf(refused.getMessage()));
+        }
+        return String.valueOf(refused.getMessage());
     }
 
     private void pause(long deadline, String trouble) throws InterruptedException {

@@ -32,6 +32,12 @@ final class GroundsGatherer {
         if (attestation == null) {
             throw ProofOperations.refusal(ErrorCode.BEHIND, "this node has not yet heard of that move");
         }
+        for (Claim claim : claims) {
+            // Its members still have their keys, and with this statement could sign for the shard again.
+            if (claim.generation() < directory.settledGeneration(claim.shard())) {
+                throw ProofOperations.refusal(ErrorCode.UNAVAILABLE, "shard " + claim.shard() + " has moved meanwhile");
+            }
+        }
         return attestation;
     }
 
