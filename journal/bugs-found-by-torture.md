@@ -100,10 +100,11 @@ Promises that torture's rules do not cover:
 |---|---|---|
 | P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/scale.md#power-cuts) |
 | P3; floods at a bounded cost; the alarm for two signed histories | Torture forges and floods nothing. | hostile seeds, for frames |
-| P7 for receipts, exports and HTTP feeds | Trespasses are appends, reads, client-port feeds and lookups. | |
-| P9 for `keys revoke` and `keys enrol`; a paused twin | Not among the command's faults. | `RotationTest` for enrolment; the simulator for twins |
+| P7 for exports and HTTP feeds | Trespasses are appends, reads, receipts, client-port feeds and lookups. | |
+| P9 for a key that was rotated out, and on the peer port; a paused twin | The liar has a removed or revoked key, and talks only to clients. | the simulator |
+| P10 beyond one kind of flood | `greedy-tenant` asks for large replies, and checks no latency. | |
 | `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Not among the command's faults. | `MembershipTest`, `AccountsTest` |
-| A pass opens one node only; an old key's connections close in 24 s; a node that is cut off refuses after `repair-grace` | No fault lasts that long, and no trespass shows a pass to the wrong node. | `PassTest`, `CutOffTest` |
+| A pass opens one node only; an old key's connections close in 24 s | No trespass shows a pass to the wrong node. | `PassTest` |
 | A new client finds the cluster from old seeds | Its refusals count as inconclusive. | `RoutingTest`, `RemovedSeedTest` |
 | A receipt can be had at any time after the append | A refused request is not recorded. | |
 | `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
@@ -135,7 +136,7 @@ Left at the time; the first two were [fixed later](trust-gaps.md#second-pass):
 
 ## A last check
 
-A model that wrote none of the server made [the runs in the manual](../docs/torture.md#results). It first read the changes since
+A model that wrote none of the server made [the runs of release 0.1.0](#the-runs-of-release-010). It first read the changes since
 ff2f016 for ways to break a promise, and added faults for them to a scratch copy of torture. Five short trials on 422b894, seeds
 499000001 to 499000005, found two bugs. Both were fixed in 9ae16c4, and `CutOffTest` scripts them.
 
@@ -165,6 +166,116 @@ did not repeat that. On ff2f016 and 9ae16c4, a partition stalled for 629 and 583
 
 Left as it is: a node with no shards takes any peer for being in touch, even one that is cut off with it. It holds no events, but
 can go on telling a revoked key its tenant's shards.
+
+## The runs of release 0.1.0
+
+A model that wrote none of the server made these runs of commit 9ae16c4, once each, on one machine with 32 cores.
+**No run broke a promise, in 72 minutes and 577 faults. One failed on progress.** `frames-in-flight` and `moves` ran alone. The
+others ran up to six at a time beside the simulator, at a load average of up to 300.
+
+| Run | Seed | Nodes, shards | Seconds | Faults | Appends acknowledged | Client errors |
+|---|---|---|---|---|---|---|
+| `frames-in-flight` | 500000001 | 15, 4,096 | 40 | 2 | 109,270 | 0 |
+| `moves` | 500000002 | 15, 4,096 | 44 | 1 | 87,807 | 0 |
+| `crashes` | 500000003 | 5, 64 | 219 | 16 | 172,961 | 725 |
+| `quick` | 500000010 | 5, 8 | 27 | 6 | 2,521 | 0 |
+| All kinds | 500000004 | 5, 256 | 429 | 68 | 176,853 | 3,048 |
+| | 500000005 | 6, 8 | 422 | 59 | 165,231 | 844 |
+| | 500000006 | 5, 32 | 551 | 78 | 223,654 | 4,673 |
+| | 500000007 | 9, 32 | 545 | 74 | 210,932 | 5,262 |
+| | 500000008 | 6, 32 | 547 | 72 | 214,141 | 7,193 |
+| | 500000011 | 7, 32 | 546 | 73 | 220,985 | 5,075 |
+| | 500000012 | 5, 32 | 545 | 77 | 223,469 | 1,989 |
+| All kinds, `--rate 1500`: **failed** | 500000009 | 7, 32 | 437 | 51 | 464,268 | 18,876 |
+
+In the failed run, the reader that pages through all tenants, 97 events at a time, fell behind the load. It had 495,622 of 586,289
+events when the audit's 60 s ran out. It was still advancing, and no page had been refused.
+
+Client errors came with all nodes killed, or with two faults at once, except for 107 during a `repair` in the failed run. On so
+busy a machine, such a stall lasted up to 23 s, and one after two nodes were killed up to 1.4 s. In `moves`, the 300 moves took
+24 s. `frames-in-flight` needs a large machine: on 10 busy cores the proxies held about 40,000 records, and the run stopped there.
+Sampled every few seconds, no node had dropped a frame under its [ration](../docs/configuration.md#limits-on-connections).
+
+Five more runs, beside those, added faults that are not in the command. They broke no rule in 23 minutes and 89 faults.
+
+| Fault, with a `repair-grace` of 20 s | Times | Outcome |
+|---|---|---|
+| One or two disks sync in bursts until their nodes decline entries, and others are killed; events of up to 60 KB, 48 MiB of `memory` | 16 | Nothing lost. Stalls reached 20 s, in runs where the slow nodes were sometimes killed too. |
+| A connection is held over a rotation | 10 | Closed after 11 to 20 s. Its pass opened no other node and no new connection. An idle client then got receipts. |
+| A minority is cut off, and a key is revoked | 4 | Last served 20.4 to 22.5 s after the cut, and not as it healed |
+| The same, with the node frozen for 26 s | 3 | Not served after it woke |
+| Three of five stay down for 26 s, and two return and are vouched for | 3 | Writes within 1.1 s of the vouch |
+| `keys revoke`, then `keys enrol` | 4 | In between, its client port acknowledged no new append and answered no fresh read |
+| Another host sends noise to every peer port, while links break or nodes restart | 9 | The cluster became whole under the noise |
+
+[`bench --audit`](../docs/bench.md#what-is-checked) tests races on few streams. It ran twice for 45 s on five nodes, side by side. Every
+few seconds one or two nodes were killed or paused, and in the first run all five were killed once.
+
+| Flags | Faults | Appends acknowledged | Of them, duplicates | Conflicts | Other refusals | Wrong answers |
+|---|---|---|---|---|---|---|
+| `--seed 500000051 --rate 3000 --tenants 4 --streams 4 --bytes 256 --conditional 0.5 --retries 0.2 --fresh 0.5` | 5 | 98,897 | 19,774 | 35,969 | 0 | 0 |
+| `--seed 500000052 --rate 1200 --tenants 3 --streams 6 --skew 2 --bytes 16384 --conditional 0.2 --retries 0.2 --fresh 0.3` | 4 | 50,138 | 9,878 | 3,865 | 0 | 0 |
+
+Such a model repeated the check on commit bd015e1, with seeds 600000001 to 600000010: **no run broke a safety rule in 48 minutes
+and 196 faults, and one of the ten failed on progress.** That was `moves` (seed 600000001) at a load average of about 350 on 28
+cores, where `keys rotate` stopped waiting before the rotation finished, and the reader of all tenants fell behind. On so busy a
+machine, stalls reached 78 s in `moves` and 94 s across two kills of all nodes; side by side there, 9ae16c4 and bd015e1 both passed
+`moves` and took 123 and 124 s to move the shards, and alone bd015e1 took 24 s with no client error.
+
+## Two failures on progress, explained
+
+Seeds 500000009 and 600000001 ran again on 0.1.0, each run alone on a VM with 8 cores, beside some busy loops.
+
+| Seed | Busy loops | Load average | Result |
+|---|---|---|---|
+| 500000009, `--nodes 7 --shards 32 --rate 1500 --seconds 420` | 0 | 30 | passed, 50 faults |
+| | 24 | 60 | **failed** as before: the pager of all tenants |
+| | 56 | 90 | **failed** the same way, and one recovery took over 90 s |
+| 600000001, `--scenario moves` | 0 | 58 | passed; the rotation took 37 s, the moves 45 s |
+| | 8 | 58 | passed; 67 s and 81 s |
+| | 24 | 80 | **failed** as before: `keys rotate` stopped waiting, and the moves took 141 s |
+| | 24, again | | passed; 53 s and 38 s |
+| | 24, a third time | | did not start: 6 of 4,097 shards had no leader after 97 s |
+| | 56 | 120 | **failed**: the rotation's order was not confirmed in time |
+
+There were three causes, one of them in the product.
+
+**A key's retirement waited in the queue of shard copies.** The command named the shards that it was waiting for: 212, 284
+and 290, all among the 300 of 4,096 that were moving. A leader wrote the new key floor into the same roster that added a
+move's learners, and that roster waited for its turn to copy. Turns get up to eight times rarer while appends are late.
+On 10 nodes and 1,024 shards at 2,500 appends a second, a rotation took 10.6 s alone and 39.3 s behind a move of every
+shard. A first try of that experiment showed little (4.5 and 10.1 s), because it had no load, and an idle node does not
+pace copies. A leader now writes floors without waiting for a copy.
+
+**The pager could not have kept up.** It took 97 events a page, and a page costs at least one fresh read. With 24 busy
+loops, the median page took 179 to 742 ms while fresh reads took 125 to 397 ms, so it read at most 320 events a second
+of 1,300. Once the load stopped, a page took 12 ms, and it read 395,760 events before its time ran out. The follower of the
+same feed kept up. Even the run that passed was far behind until the audit, so the rule that a feed's end is fresh was
+hardly tested on that reader. Pagers now alternate pages of 97 and 1,000 events. The limit of 60 s is unchanged. A limit
+that starts again with each event was rejected, since a reader that crawls would pass it.
+
+**Torture's recorder stopped its own readers.** In `moves`, the pager's history has gaps of 34 and 36 s between the end of one
+page and the start of the next, where it does nothing but record the page. By reading, thousands of virtual threads
+queued for the recorder's lock, and each hand-over waited for a busy scheduler. One thread now writes the history from a queue.
+
+Starvation also costs elections. With 24 busy loops, the terms of the 4,096 shards rose by 13,000 in the 45 s after the load
+began, and then settled. The failures with 56 busy loops, and the one to start, were not traced further.
+
+## A liar with a retired key
+
+Torture used to leave a removed node running unchanged, and excused its token reads, its HTTPS answers and its answers to
+revoked keys. An honest node tells no lies, so no run could find that clients believed one. The
+[liar](../docs/torture.md#the-liar) has to hold TLS connections from before the removal, so it stands in front of the real node
+from then. It lies only once the command has returned, since nothing is promised against a member.
+
+The new torture, built with the rest of 0.1.0, on a VM, with `--seed 700000001 --seconds 1` and one fault:
+
+| Fault | Found in 0.1.0 |
+|---|---|
+| `remove` | 26 lies believed, 34 requests sent to the liar (18 with a key, over HTTPS), 2 feeds ended early, 2 answers from the removed node |
+| `revoke-keys` | 210 lies believed, 136 requests sent to the liar (33 with a key), 2 feeds ended early |
+| `blocked-client-port` | 12 times, a shard took no write in 60 s |
+| The load, in the first of these | 490 regrouped retries refused; 118 positions moved back |
 
 ## Can it fail?
 
