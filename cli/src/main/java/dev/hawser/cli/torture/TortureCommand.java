@@ -112,7 +112,7 @@ public final class TortureCommand extends VerdictCommand {
                 }
                 terminal().progress("reading everything back");
                 workload.stop();
-                workload.audit(admin.survey().topology(), AUDIT_PATIENCE);
+                workload.audit(admin.directory(), AUDIT_PATIENCE);
                 terminal().note(rejections(admin.survey()));
             }
         }

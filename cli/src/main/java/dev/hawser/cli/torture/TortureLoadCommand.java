@@ -64,7 +64,7 @@ public final class TortureLoadCommand extends VerdictCommand {
                 if (wrong != null) {
                     recorder.stuck("after the load: " + wrong);
                 }
-                workload.audit(admin.survey().topology(), patience);
+                workload.audit(admin.directory(), patience);
             }
             recorder.add(new Line.End(recorder.source(), recorder.now()));
         }

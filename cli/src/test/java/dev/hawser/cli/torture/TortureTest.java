@@ -35,12 +35,13 @@ class TortureTest {
         Path run = dir.resolve("run");
         JsonNode verdict = passed(
                 hawser("torture", "--scenario", "quick", "--seed", "1", "--dir", run.toString(), "--json"));
-        for (String fault : List.of("partition", "kill-two", "rotate", "move", "old-disk")) {
+        for (String fault : List.of("partition", "kill-two", "rotate", "move", "old-disk", "revoke-keys")) {
             assertEquals(1, verdict.at("/faults/" + fault + "/count").asInt(), fault);
         }
         for (String evidence : List.of("appends_acknowledged", "appends_duplicate", "reads_fresh", "reads_with_token",
                 "feed_events", "stream_feed_events", "all_tenant_feed_events", "positions_saved", "positions_loaded",
-                "exports", "trespasses", "replica_stream_copies", "replica_chains")) {
+                "exports", "receipts", "lies_told", "stale_position_saves", "trespasses", "replica_stream_copies",
+                "replica_chains")) {
             assertTrue(verdict.at("/checked/" + evidence).asLong() > 0, evidence);
         }
 

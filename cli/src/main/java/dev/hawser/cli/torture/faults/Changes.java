@@ -25,6 +25,11 @@ final class Changes {
         }
     }
 
+    static void rotateAuthority(Step step) throws IOException, InterruptedException {
+        step.operate("keys", "rotate", "--authority");
+        step.renewHttpsTrust();
+    }
+
     static void revoke(Step step) throws IOException, InterruptedException {
         // The profile is read anew, because a rotation of the authority rewrites it.
         try (Admin admin = Admin.connect(step.rig.cluster.adminProfile())) {

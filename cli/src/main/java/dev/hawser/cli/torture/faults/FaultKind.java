@@ -26,7 +26,7 @@ public enum FaultKind {
     STALLED_MAJORITY(Group.SHIM, ShimFaults::stallMajority),
     CLOCK_JUMP(Group.SHIM, ShimFaults::jumpClocks),
     ROTATE(Group.CHANGE, Changes::rotate),
-    ROTATE_AUTHORITY(Group.CHANGE, step -> step.operate("keys", "rotate", "--authority")),
+    ROTATE_AUTHORITY(Group.CHANGE, Changes::rotateAuthority),
     MOVE(Group.CHANGE, Changes::move),
     DRAIN(Group.CHANGE, Changes::drain),
     REMOVE(Group.CHANGE, Retirements::remove),

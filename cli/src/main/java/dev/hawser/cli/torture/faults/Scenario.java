@@ -50,7 +50,8 @@ public enum Scenario {
     List<List<Nemesis.Named>> steps(Rig rig) {
         return switch (this) {
             case QUICK -> Stream.of(FaultKind.PARTITION, FaultKind.STALLED_MAJORITY, FaultKind.KILL_TWO,
-                    FaultKind.ROTATE, FaultKind.MOVE, FaultKind.OLD_DISK).filter(kind -> kind.possibleOn(rig))
+                    FaultKind.ROTATE, FaultKind.MOVE, FaultKind.OLD_DISK, FaultKind.REVOKE_KEYS)
+                    .filter(kind -> kind.possibleOn(rig))
                     .map(Nemesis.Named::of).map(List::of).toList();
             case CRASHES -> Stream.concat(everyPair(rig.members()),
                     Stream.of(FaultKind.KILL_ALL, FaultKind.PARTITION, FaultKind.PARTITION, FaultKind.EMPTY_DISK,

@@ -7,7 +7,6 @@ import dev.hawser.cli.torture.history.Recorder;
 import dev.hawser.cli.torture.load.Caller;
 import dev.hawser.cli.torture.load.Workload;
 import dev.hawser.cli.torture.rig.Rig;
-import dev.hawser.client.Profile;
 import dev.hawser.node.admin.ClusterStatus;
 import dev.hawser.node.admin.ShardStatus;
 import dev.hawser.protocol.Shards;
@@ -116,9 +115,9 @@ final class Step {
         caller.aimAt(rig.everyone().stream().map(rig::target).toList());
     }
 
-    /** Does what the manual asks of HTTPS callers once a key is retired. */
+    /** Does what the manual asks of HTTPS callers once a key is retired or the authority has changed. */
     void renewHttpsTrust() throws IOException {
-        caller.renewHttpsTrust(Profile.load(rig.cluster.adminProfile()));
+        caller.renewHttpsTrust(rig.cluster.dir());
     }
 
     void note(Object what) {

@@ -42,7 +42,7 @@ final class Auditor {
         while (!stopped.await(PAUSE.toNanos() + rest, TimeUnit.NANOSECONDS)) {
             long began = System.nanoTime();
             // A refusal proves nothing while there are faults.
-            boolean exported = export(tenants.draw(random)) == null;
+            boolean exported = export(tenants.draw(random), TrustRoot.of(Hash.parse(caller.client.cluster()))) == null;
             rest = exported ? REST_FOR_EACH_WORK * (System.nanoTime() - began) : 0;
         }
     }
@@ -52,23 +52,22 @@ final class Auditor {
     }
 
     /** A cluster that has recovered must export its widest tenant. */
-    void audit() throws InterruptedException {
-        String refusal = export(tenants.of(0).getFirst());
+    void audit(TrustRoot root) throws InterruptedException {
+        String refusal = export(tenants.of(0).getFirst(), root);
         if (refusal != null) {
             caller.recorder.stuck("the last export failed: " + refusal);
         }
     }
 
     /** Returns why the cluster refused, or null. */
-    private @Nullable String export(Account account) throws InterruptedException {
+    private @Nullable String export(Account account, TrustRoot root) throws InterruptedException {
         String tenant = account.stream.tenant();
         long start = caller.recorder.now();
         Map<String, Line.Exported> streams = new TreeMap<>();
         String problem = null;
         try {
             Exporter exporter = new Exporter(caller.client.withKey(account.key), tenant);
-            ExportChecker checker = new ExportChecker(exporter.head(),
-                    TrustRoot.of(Hash.parse(caller.client.cluster())));
+            ExportChecker checker = new ExportChecker(exporter.head(), root);
             while (!checker.unfinished().isEmpty()) {
                 checker.accept(exporter.page(checker.unfinished(), checker.nextIndex()),
                         entry -> add(entry, streams));

@@ -13,6 +13,8 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.NodeSpec;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ public final class Caller implements AutoCloseable {
     private volatile List<Integer> ids = List.of();
     private volatile @Nullable HawserClient lateClient;
 
-    public Caller(Profile profile, Recorder recorder) throws IOException {
+    public Caller(Profile profile, Recorder recorder) throws IOException, GeneralSecurityException {
         // Without the authority's secrets, a client checks its routes as a tenant's does.
         this.profile = profile.withKey(profile.key());
         this.recorder = recorder;
@@ -74,8 +76,9 @@ public final class Caller implements AutoCloseable {
         });
     }
 
-    public void renewHttpsTrust(Profile current) throws IOException {
-        http.renewTrust(current);
+    /** From now on, HTTPS calls trust the {@code ca.pem} and {@code crl.pem} that are in the folder now. */
+    public void renewHttpsTrust(Path trustFolder) throws IOException {
+        http.renewTrust(trustFolder);
     }
 
     int anyNode(RandomGenerator random) {

@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,21 +34,18 @@ final class HttpLinks implements AutoCloseable {
     private final ReadWriteLock renewal = new ReentrantReadWriteLock();
     private volatile HttpClient http;
 
-    HttpLinks(Profile profile) throws IOException {
-        http = client(profile);
-    }
-
-    private static HttpClient client(Profile profile) throws IOException {
-        try {
-            return JdkHttps.client(profile);
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot trust " + profile + " for HTTPS", e);
-        }
+    HttpLinks(Profile profile) throws IOException, GeneralSecurityException {
+        http = JdkHttps.client(profile);
     }
 
     /** Returns once no request under the old trust is in flight, and its connections are closed. */
-    void renewTrust(Profile profile) throws IOException {
-        HttpClient renewed = client(profile);
+    void renewTrust(Path trustFolder) throws IOException {
+        HttpClient renewed;
+        try {
+            renewed = JdkHttps.client(trustFolder);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot use the trust files in " + trustFolder, e);
+        }
         renewal.writeLock().lock();
         try {
             http.shutdownNow();

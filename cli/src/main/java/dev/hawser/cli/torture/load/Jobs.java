@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What honest users do: append, repeat, race each other, and read in every way. */
 final class Jobs {
@@ -138,27 +139,32 @@ final class Jobs {
 
     /** Asks for a receipt for any event, old or new. One that is refused proves nothing, and is not recorded. */
     private void receipt(Account account, SplittableRandom random) {
-        if (account.version() == 0 || random.nextInt(2) != 0) {
-            return;
+        if (account.version() > 0 && random.nextBoolean()) {
+            receipt(account, 1 + random.nextLong(account.version()), TrustRoot.of(Hash.parse(caller.client.cluster())));
         }
+    }
+
+    /** Records the receipt, and whether it verifies. Returns why the cluster refused, or null. */
+    @Nullable
+    String receipt(Account account, long version, TrustRoot root) {
         long start = caller.recorder.now();
         String text;
         try {
-            text = caller.client.withKey(account.key).receipt(account.stream.tenant(), account.stream.name(),
-                    1 + random.nextLong(account.version()));
+            text = caller.client.withKey(account.key).receipt(account.stream.tenant(), account.stream.name(), version);
         } catch (HawserException refused) {
-            return;
+            return String.valueOf(refused.getMessage());
         }
         Call call = caller.ended(start, Via.CLIENT, 0, null);
         Receipt receipt = ReceiptJson.decode(text.getBytes(StandardCharsets.UTF_8));
         String problem = null;
         try {
-            receipt.verify(TrustRoot.of(Hash.parse(caller.client.cluster())));
+            receipt.verify(root);
         } catch (ProofException e) {
             problem = e.getMessage();
         }
         caller.recorder.add(new Line.Receipt(call, account.stream, Seen.of(new StoredEvent(receipt.tenant(),
                 receipt.stream(), receipt.version(), receipt.claim().position().index(), 0, receipt.event()),
                 account.stream), problem));
+        return null;
     }
 }

@@ -8,6 +8,9 @@ import dev.hawser.client.Profile;
 import dev.hawser.directory.Access;
 import dev.hawser.directory.NodeSpec;
 import dev.hawser.directory.Topology;
+import dev.hawser.node.admin.DirectoryView;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Workload implements AutoCloseable {
     private static final int MOST_JOBS = 20_000;
     private static final int AUDITS_AT_ONCE = 64;
+    private static final int LAST_RECEIPTS = 64;
     private static final int JOBS_PER_TRESPASS = 20;
 
     private interface Task {
@@ -128,7 +132,8 @@ public final class Workload implements AutoCloseable {
         room.release(MOST_JOBS);
     }
 
-    public void audit(Topology topology, Duration patience) throws InterruptedException {
+    public void audit(DirectoryView directory, Duration patience) throws InterruptedException {
+        Topology topology = directory.topology();
         FinalAudit audit = new FinalAudit(caller, patience);
         SplittableRandom random = new SplittableRandom(0);
         Semaphore turns = new Semaphore(AUDITS_AT_ONCE);
@@ -146,7 +151,18 @@ public final class Workload implements AutoCloseable {
             thread.join();
         }
         keepers.forEach(PositionKeeper::audit);
-        auditor.audit();
+        auditProofs(TrustRoot.of(Hash.parse(caller.client.cluster()), topology.retirements(directory.version())));
+    }
+
+    /** The oldest events must still be provable to a verifier who knows of every retirement since. */
+    private void auditProofs(TrustRoot current) throws InterruptedException {
+        auditor.audit(current);
+        tenants.onePerShard().values().stream().limit(LAST_RECEIPTS).forEach(account -> {
+            String refusal = jobs.receipt(account, 1, current);
+            if (refusal != null) {
+                caller.recorder.stuck("no receipt for the first event of " + account.stream + ": " + refusal);
+            }
+        });
     }
 
     private void spawn(Task task, Semaphore held) {
