@@ -2,6 +2,7 @@ package dev.hawser.node;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
 import dev.hawser.api.pools.Pools;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
@@ -151,8 +152,13 @@ public final class Node implements AutoCloseable {
 
     /** Passes a request on with {@code sender}, and holds a reservation for it here until it is answered. */
     public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
-        new ClientDoor(engine().directory(), null, (admitted, _, answer) -> sender.accept(admitted, answer))
-                .handle(request, pools(), reply);
+        new ClientDoor(engine().directory(), null, (admitted, reservation, answer) -> {
+            if (reservation.add(Resource.BYTES, Footprint.expectedReply(admitted))) {
+                sender.accept(admitted, answer);
+            } else {
+                answer.accept(reservation.refusal(Resource.BYTES));
+            }
+        }).handle(request, pools(), reply);
     }
 
     private void dispatch(Request request, Reservation reservation, Consumer<Reply> reply) {

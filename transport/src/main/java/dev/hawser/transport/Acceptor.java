@@ -67,7 +67,7 @@ public final class Acceptor implements AutoCloseable {
         return !spent;
     }
 
-    private static InetAddress sourceOf(Channel channel) {
+    static InetAddress sourceOf(Channel channel) {
         return ((InetSocketAddress) channel.remoteAddress()).getAddress();
     }
 
@@ -89,10 +89,12 @@ public final class Acceptor implements AutoCloseable {
         private final InetAddress source;
         private final AtomicBoolean settled = new AtomicBoolean();
         private final Future<?> deadline;
+        private final LoopShare.Gate gate;
 
         Stranger(Channel channel) {
             this.channel = channel;
             source = sourceOf(channel);
+            gate = LoopShare.join(channel, source);
             deadline = channel.eventLoop().schedule(() -> refuse(Refusal.HANDSHAKE_TIMEOUT), Sockets.HANDSHAKE_MILLIS,
                     TimeUnit.MILLISECONDS);
         }
@@ -127,6 +129,7 @@ public final class Acceptor implements AutoCloseable {
             if (open.size() - budget.succeeded(this) > maxConnections) {
                 refuse(Refusal.TOO_MANY_CONNECTIONS);
             } else if (settled.compareAndSet(false, true)) {
+                channel.pipeline().remove(gate);
                 opened.accept(secured);
             }
         }

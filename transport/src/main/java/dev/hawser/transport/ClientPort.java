@@ -9,6 +9,7 @@ import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ public final class ClientPort {
     private static final int UNRESERVED_ANSWER_BYTES = 256;
     /** A client that leaves this much of those unread is not listened to until it has caught up. */
     private static final int PAUSE_BYTES = 1 << 20;
+    /** The requests of one read are handled before any other connection's. */
+    private static final int READ_BYTES = 64 << 10;
     private static final int STALL_SECONDS = 30;
 
     /** What one connection's requests are given to. */
@@ -117,7 +120,8 @@ public final class ClientPort {
         private final long shownRank;
         private final Handler handler;
         private final ConnectionBuffers.Tab tab;
-        private final ReplyQueue<Answer> largeReplies = new ReplyQueue<>(this::enqueue);
+        private final LoopShare.Gate gate;
+        private final ReplyQueue<Answer> largeReplies = new ReplyQueue<>(this::enqueueInTurn);
         private final Future<?> watchdog;
         private final AtomicLong unreservedBytes = new AtomicLong();
         private Payer owner = Payer.STRANGERS;
@@ -131,6 +135,8 @@ public final class ClientPort {
             shownRank = shown == null ? 0 : shown.rank();
             handler = handlers.apply(shown);
             tab = buffers.open(channel);
+            gate = LoopShare.join(channel, Acceptor.sourceOf(channel));
+            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, READ_BYTES));
             if (secured.remote().role() == Identity.Role.NODE) {
                 // It carries every tenant's forwarded requests, so no pool that tenants fill may refuse it.
                 own(Payer.OPERATORS);
@@ -201,6 +207,7 @@ public final class ClientPort {
         private void own(Payer payer) {
             owner = payer;
             tab.transferTo(payer);
+            gate.chargeTo(payer);
         }
 
         private void answer(long id, Reply reply, Reservation reservation, long onTab) {
@@ -214,6 +221,10 @@ public final class ClientPort {
             } else {
                 enqueue(new Answer(id, reply, reservation, onTab, 0));
             }
+        }
+
+        private void enqueueInTurn(Answer answer) {
+            gate.writeInTurn(answer.reservation().payer(), () -> enqueue(answer));
         }
 
         @Override
@@ -254,10 +265,7 @@ public final class ClientPort {
 
         private void account() {
             tab.hold(frameBytes + unreservedBytes.get());
-            boolean listens = unreservedBytes.get() <= PAUSE_BYTES;
-            if (listens != channel.config().isAutoRead()) {
-                channel.config().setAutoRead(listens);
-            }
+            gate.listen(unreservedBytes.get() <= PAUSE_BYTES);
         }
 
         /** Unread replies hold their tenants' shares, which those tenants' other clients need. */

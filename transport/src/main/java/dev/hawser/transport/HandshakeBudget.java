@@ -1,9 +1,11 @@
 package dev.hawser.transport;
 
 import java.net.InetAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,8 @@ public final class HandshakeBudget {
 
     private final Set<Waiter> silent = new LinkedHashSet<>();
     private final Map<Waiter, Bucket> shaking = new LinkedHashMap<>();
+    /** Apart from those that shake hands, which would otherwise be evicted before their turn came. */
+    private final Map<Waiter, Bucket> reserved = new HashMap<>();
     private final Bucket strangers = new Bucket();
     private final Map<InetAddress, Bucket> known = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -78,27 +82,33 @@ public final class HandshakeBudget {
 
     /** Whether the connection may start its handshake. */
     boolean begin(Waiter waiter, long now) {
-        return reserve(waiter, now, 0) != REFUSED;
+        boolean allowed = reserve(waiter, now, 0) != REFUSED;
+        if (allowed) {
+            start(waiter);
+        }
+        return allowed;
     }
 
-    /** The nanoseconds after which the connection may start its handshake, or {@link #REFUSED}. */
-    public long reserve(Waiter waiter, long now, long patienceNanos) {
+    /** The nanoseconds after which the connection may {@link #start}, or {@link #REFUSED}. */
+    public synchronized long reserve(Waiter waiter, long now, long patienceNanos) {
+        silent.remove(waiter);
+        Bucket bucket = known.getOrDefault(waiter.source(), strangers);
+        long wait = bucket.take(now, patienceNanos);
+        if (wait != REFUSED) {
+            reserved.put(waiter, bucket);
+        }
+        return wait;
+    }
+
+    public void start(Waiter waiter) {
         Waiter evicted = null;
-        long wait;
         synchronized (this) {
-            silent.remove(waiter);
-            Bucket bucket = known.getOrDefault(waiter.source(), strangers);
-            wait = bucket.take(now, patienceNanos);
-            if (wait == REFUSED) {
-                return REFUSED;
-            }
             if (shaking.size() >= MAX_WAITING) {
                 evicted = removeOldest(shaking.keySet());
             }
-            shaking.put(waiter, bucket);
+            shaking.put(waiter, Objects.requireNonNull(reserved.remove(waiter)));
         }
         evict(evicted);
-        return wait;
     }
 
     /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
@@ -127,6 +137,10 @@ public final class HandshakeBudget {
     public synchronized void left(Waiter waiter) {
         silent.remove(waiter);
         shaking.remove(waiter);
+        Bucket unused = reserved.remove(waiter);
+        if (unused != null) {
+            unused.give(NANOS_EACH);
+        }
     }
 
     private static void evict(@Nullable Waiter waiter) {

@@ -1,6 +1,7 @@
 package dev.hawser.api.pools;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
@@ -12,6 +13,7 @@ public final class Footprint {
     /** A request's own objects, the callbacks that wait with it, and a short reply. */
     public static final int REQUEST_BYTES = 1024;
     private static final int EVENT_BYTES = 256;
+    private static final int USUAL_EVENT_BYTES = 2 << 10;
     private static final int FLOOR_BYTES = 32;
     public static final int ANCHOR_BYTES = 32;
 
@@ -34,6 +36,17 @@ public final class Footprint {
             bytes += of(call.operation()) + call.body().length;
         }
         return bytes;
+    }
+
+    /** A guess at the page that another node will send. Nothing for a request that may wait long for its events. */
+    public static long expectedReply(Request request) {
+        int events = 0;
+        if (request instanceof Request.Read read) {
+            events = read.limit();
+        } else if (request instanceof Request.Feed feed && feed.waitMillis() <= 1) {
+            events = feed.limit();
+        }
+        return Math.min((long) events * USUAL_EVENT_BYTES, Limits.PAGE_BYTES);
     }
 
     /** Whether the reply may be large, but is one object for all who ask, which costs nothing until it is encoded. */

@@ -18,16 +18,16 @@ public final class RoundRobin<T> {
 
     /** The oldest item of the next payer that is {@code ready}, or null if there is none. */
     public @Nullable T poll(Predicate<Payer> ready) {
-        for (Payer payer : queues.keySet()) {
-            if (ready.test(payer)) {
-                return takeTurn(payer);
+        for (Map.Entry<Payer, Queue<T>> next : queues.entrySet()) {
+            if (ready.test(next.getKey())) {
+                return takeTurn(next.getKey(), next.getValue());
             }
         }
         return null;
     }
 
-    private T takeTurn(Payer payer) {
-        Queue<T> queue = queues.remove(payer);
+    private T takeTurn(Payer payer, Queue<T> queue) {
+        queues.remove(payer);
         T item = queue.remove();
         if (!queue.isEmpty()) {
             queues.put(payer, queue);

@@ -6,6 +6,7 @@ import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
 import dev.hawser.transport.ConnectionBuffers;
+import dev.hawser.transport.LoopShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -47,6 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final DecoderMemory decoderMemory;
     private final HttpApi api;
     private final ConnectionBuffers.Tab tab;
+    private final LoopShare.Gate gate;
     @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
     private ChannelHandlerContext context;
     private final ArrayDeque<HttpObject> waiting = new ArrayDeque<>();
@@ -60,7 +62,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long deadline;
     private @Nullable Future<?> watchdog;
 
-    Connection(HttpApi api, ConnectionBuffers.Tab tab) {
+    Connection(HttpApi api, ConnectionBuffers.Tab tab, LoopShare.Gate gate) {
+        this.gate = gate;
         this.api = api;
         this.tab = tab;
         decoderMemory = new DecoderMemory(tab);
@@ -122,7 +125,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (waiting.isEmpty()) {
             decoderMemory.drained();
         }
-        context.channel().config().setAutoRead(waiting.isEmpty());
+        gate.listen(waiting.isEmpty());
     }
 
     private void accept(HttpObject part) {
@@ -154,6 +157,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         checkSize(HttpUtil.getContentLength(request, 0L));
         reservation = api.pools().open(api.requestPayer(request));
+        if (known) {
+            gate.chargeTo(reservation.payer());
+        }
         if (HttpUtil.is100ContinueExpected(request)) {
             var _ = context
                     .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -195,13 +201,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
         head = null;
         body = EMPTY;
         bodySize = 0;
-        var _ = api.serve(request, whole, context.executor(), reservation).thenAccept(response -> {
-            if (context.executor().inEventLoop()) {
-                respond(request, response);
-            } else {
-                context.executor().execute(() -> respond(request, response));
-            }
-        });
+        Payer payer = reservation.payer();
+        var _ = api.serve(request, whole, context.executor(), reservation)
+                .thenAccept(response -> whenDue(payer, response.body(), () -> respond(request, response)));
+    }
+
+    /** From any thread. A short reply is written at once, and a long one in its payer's turn. */
+    private void whenDue(Payer payer, List<ByteBuffer> pieces, Runnable write) {
+        if (Response.length(pieces) > SHORT_REPLY_BYTES) {
+            gate.writeInTurn(payer, write);
+        } else if (context.executor().inEventLoop()) {
+            write.run();
+        } else {
+            context.executor().execute(write);
+        }
     }
 
     private void respond(HttpRequest request, Response answer) {
@@ -251,8 +264,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         context.writeAndFlush(Replies.chunk(chunk, context.alloc())).addListener(written -> {
             if (written.isSuccess()) {
                 allow(api.limits().idle());
-                var _ = rest.next().whenCompleteAsync((next, error) -> send(error == null ? next : List.of(), rest),
-                        context.executor());
+                Payer payer = reservation.payer();
+                var _ = rest.next().exceptionally(_ -> List.of())
+                        .thenAccept(next -> gate.writeInTurn(payer, () -> send(next, rest)));
             } else {
                 close();
             }

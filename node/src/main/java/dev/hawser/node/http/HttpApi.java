@@ -7,6 +7,7 @@ import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.Lobby;
+import dev.hawser.transport.LoopShare;
 import dev.hawser.transport.Refusal;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +66,8 @@ final class HttpApi {
         connections.increment();
         channel.closeFuture().addListener(_ -> connections.decrement());
         lobby.enter(channel);
-        Connection connection = new Connection(this, buffers.open(channel));
+        Connection connection = new Connection(this, buffers.open(channel), LoopShare.join(channel,
+                channel.remoteAddress() instanceof InetSocketAddress host ? host.getAddress() : Payer.STRANGERS));
         channel.pipeline().addLast(connection.decoderMemory, new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.HEAD_BYTES).setMaxHeaderSize(HttpLimits.HEAD_BYTES)
                 .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))

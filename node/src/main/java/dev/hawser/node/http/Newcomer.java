@@ -1,6 +1,7 @@
 package dev.hawser.node.http;
 
 import dev.hawser.transport.HandshakeBudget;
+import dev.hawser.transport.LoopShare;
 import dev.hawser.transport.Refusal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -61,24 +62,21 @@ final class Newcomer extends ChannelInboundHandlerAdapter implements HandshakeBu
         } else if (wait == 0) {
             shakeHands(context);
         } else {
-            channel.config().setAutoRead(false);
+            gate(context).listen(false);
             var _ = context.executor().schedule(() -> shakeHands(context), wait, TimeUnit.NANOSECONDS);
         }
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        // A decoder that has been given nothing would ask for more.
-        if (shaking) {
-            context.fireChannelReadComplete();
-        }
+    private static LoopShare.Gate gate(ChannelHandlerContext context) {
+        return context.pipeline().get(LoopShare.Gate.class);
     }
 
     private void shakeHands(ChannelHandlerContext context) {
         if (channel.isOpen()) {
+            budget.start(this);
             shaking = true;
             context.pipeline().addAfter(context.name(), null, tls.get());
-            channel.config().setAutoRead(true);
+            gate(context).listen(true);
             List<Object> first = List.copyOf(early);
             early.clear();
             first.forEach(context::fireChannelRead);

@@ -1,0 +1,188 @@
+package dev.hawser.transport;
+
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.RoundRobin;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shares one network thread among callers. Netty serves every ready socket and every queued task in order, so a caller
+ * with a thousand busy connections would make each round of the loop a thousand times as long. Here a caller gets about
+ * a millisecond of reading in each round, and large writes go one at a time. The thread never idles on that account.
+ */
+public final class LoopShare {
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final FastThreadLocal<LoopShare> OF_THREAD = new FastThreadLocal<>();
+
+    /** One caller's reading. It exists while the caller reads in every round, or has connections parked. */
+    private static final class Reader {
+        final Queue<Gate> parked = new ArrayDeque<>(0);
+        long spentNanos;
+        int reads;
+        /** How many connections fit in a slice, by the last round in which any was read. */
+        long perSlice = 1;
+    }
+
+    private final EventLoop loop;
+    private final Map<Object, Reader> readers = new HashMap<>();
+    private final RoundRobin<Runnable> writes = new RoundRobin<>();
+    private final Runnable endRound = this::endRound;
+    private boolean writing;
+
+    private LoopShare(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Puts a gate at the head of a connection's pipeline. Call it on the connection's event loop. */
+    public static Gate join(Channel channel, Object caller) {
+        LoopShare share = OF_THREAD.getIfExists();
+        if (share == null || !share.loop.equals(channel.eventLoop())) {
+            share = new LoopShare(channel.eventLoop());
+            OF_THREAD.set(share);
+        }
+        Gate gate = share.new Gate(channel, caller);
+        channel.pipeline().addFirst(gate);
+        return gate;
+    }
+
+    private Reader readerOf(Object caller) {
+        if (readers.isEmpty()) {
+            loop.execute(endRound);
+        }
+        return readers.computeIfAbsent(caller, absent -> new Reader());
+    }
+
+    private void endRound() {
+        List<Gate> resumed = new ArrayList<>();
+        for (Reader reader : readers.values()) {
+            if (reader.reads > 0) {
+                reader.perSlice = Math.max(1, SLICE_NANOS * reader.reads / Math.max(1, reader.spentNanos));
+            }
+            for (int i = 0; i < reader.perSlice && !reader.parked.isEmpty(); i++) {
+                resumed.add(reader.parked.remove());
+            }
+            reader.spentNanos = 0;
+            reader.reads = 0;
+        }
+        readers.values().removeIf(reader -> reader.parked.isEmpty());
+        if (!readers.isEmpty()) {
+            // Unlike a plain task, this runs only after the loop has looked at its sockets again.
+            loop.schedule(endRound, 0, TimeUnit.NANOSECONDS);
+        }
+        resumed.forEach(gate -> gate.park(false));
+    }
+
+    private void write(Payer payer, Runnable task) {
+        synchronized (writes) {
+            writes.add(payer, task);
+            if (writing) {
+                return;
+            }
+            writing = true;
+        }
+        queueNextWrite();
+    }
+
+    private void queueNextWrite() {
+        try {
+            loop.execute(this::writeNext);
+        } catch (RejectedExecutionException shuttingDown) {
+            // The node's pools end with its threads.
+        }
+    }
+
+    private void writeNext() {
+        Runnable task;
+        synchronized (writes) {
+            task = writes.poll(payer -> true);
+            writing = task != null;
+        }
+        if (task != null) {
+            try {
+                task.run();
+            } finally {
+                queueNextWrite();
+            }
+        }
+    }
+
+    /** One connection's part. It owns the channel's auto-read setting. */
+    public final class Gate extends ChannelDuplexHandler {
+        private final Channel channel;
+        private Object caller;
+        private boolean wanted = true;
+        private boolean parked;
+
+        private Gate(Channel channel, Object caller) {
+            this.channel = channel;
+            this.caller = caller;
+        }
+
+        /** Whose time its reading counts as from now on: a payer's or, until there is one, a host's. */
+        public void chargeTo(Object newCaller) {
+            caller = newCaller;
+        }
+
+        /** Whether the connection's handlers want input. */
+        public void listen(boolean wantsInput) {
+            wanted = wantsInput;
+            apply();
+        }
+
+        /** From any thread: runs a task that writes much on the connection's event loop, in the payer's turn. */
+        public void writeInTurn(Payer payer, Runnable task) {
+            write(payer, task);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            long began = loop.ticker().nanoTime();
+            context.fireChannelRead(bytes);
+            Reader reader = readerOf(caller);
+            reader.spentNanos += loop.ticker().nanoTime() - began;
+            reader.reads++;
+            if (!parked && !context.isRemoved() && (reader.spentNanos > SLICE_NANOS || !reader.parked.isEmpty())) {
+                reader.parked.add(this);
+                park(true);
+            }
+        }
+
+        /** A decoder asks for more input by itself when it has only part of a message. */
+        @Override
+        public void read(ChannelHandlerContext context) {
+            if (wanted && !parked) {
+                context.read();
+            }
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            park(false);
+        }
+
+        private void park(boolean now) {
+            if (parked != now) {
+                parked = now;
+                apply();
+            }
+        }
+
+        private void apply() {
+            boolean reads = wanted && !parked;
+            if (reads != channel.config().isAutoRead()) {
+                channel.config().setAutoRead(reads);
+            }
+        }
+    }
+}
