@@ -83,7 +83,7 @@ public final class LoopShare {
         resumed.forEach(gate -> gate.park(false));
     }
 
-    private void write(Payer payer, Runnable task) {
+    private void queueWrite(Payer payer, Runnable task) {
         synchronized (writes) {
             writes.add(payer, task);
             if (writing) {
@@ -142,7 +142,7 @@ public final class LoopShare {
 
         /** From any thread: runs a task that writes much on the connection's event loop, in the payer's turn. */
         public void writeInTurn(Payer payer, Runnable task) {
-            write(payer, task);
+            queueWrite(payer, task);
         }
 
         @Override

@@ -1,0 +1,105 @@
+package dev.hawser.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.pools.Payer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LoopShareTest {
+    private static final int HOG_CONNECTIONS = 40;
+    private static final int NEIGHBOUR = HOG_CONNECTIONS;
+
+    private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Integer> hogReadsWaitedFor = new CompletableFuture<>();
+    private final int[] readsOf = new int[HOG_CONNECTIONS];
+    private int sinceNeighbourAsked = -1;
+
+    @Test
+    void aCallerWithManyBusyConnectionsTakesOneTurnInEachRound() throws Exception {
+        EventLoopGroup loop = Sockets.loops("test", 1);
+        try {
+            InetSocketAddress address = (InetSocketAddress) Sockets
+                    .listen(loop, "a test", "127.0.0.1:0", new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            channel.pipeline().addLast(new Served(LoopShare.join(channel, "unknown")));
+                        }
+                    }).localAddress();
+            for (int i = 0; i <= NEIGHBOUR; i++) {
+                sockets.add(new Socket(address.getAddress(), address.getPort()));
+                sockets.get(i).setTcpNoDelay(true);
+            }
+            for (int i = 0; i < HOG_CONNECTIONS; i++) {
+                ask(i);
+            }
+            int waitedFor = hogReadsWaitedFor.get(60, TimeUnit.SECONDS);
+            assertTrue(waitedFor < HOG_CONNECTIONS / 4, "the neighbour waited for " + waitedFor + " reads");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @Test
+    void payersTakeTurnsToWrite() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        LoopShare.Gate gate = LoopShare.join(channel, "any");
+        List<String> written = new ArrayList<>();
+        for (String tenant : List.of("hog", "hog", "hog", "neighbour")) {
+            gate.writeInTurn(Payer.tenant(tenant), () -> written.add(tenant));
+        }
+        channel.runPendingTasks();
+        assertEquals(List.of("hog", "neighbour", "hog", "hog"), written);
+    }
+
+    private void ask(int connection) throws IOException {
+        sockets.get(connection).getOutputStream().write(connection);
+    }
+
+    /** Each of the hog's reads is slow, and has another behind it. The neighbour asks once all are well under way. */
+    private final class Served extends SimpleChannelInboundHandler<ByteBuf> {
+        private final LoopShare.Gate gate;
+
+        Served(LoopShare.Gate gate) {
+            this.gate = gate;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws Exception {
+            int connection = bytes.readByte();
+            gate.chargeTo(connection == NEIGHBOUR ? "neighbour" : "hog");
+            if (connection == NEIGHBOUR) {
+                hogReadsWaitedFor.complete(sinceNeighbourAsked);
+                return;
+            }
+            Thread.sleep(2);
+            ask(connection);
+            readsOf[connection]++;
+            if (sinceNeighbourAsked >= 0) {
+                sinceNeighbourAsked++;
+            } else if (Arrays.stream(readsOf).allMatch(reads -> reads >= 2) && readsOf[connection] > 2) {
+                sinceNeighbourAsked = 0;
+                ask(NEIGHBOUR);
+            }
+        }
+    }
+}
