@@ -142,7 +142,7 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
         held.forEach(Runnable::run);
         answered.arriveAndAwaitAdvance();
         until("all are answered", () -> replies.size() == 66);
-        assertEquals(List.of(0L, 65L, 1L, 64L), List.copyOf(replyOrder).subList(0, 4));
+        assertEquals(List.of(65L, 0L, 1L, 64L), List.copyOf(replyOrder).subList(0, 4));
     }
 
     @Test

@@ -25,6 +25,14 @@ class HandshakeBudgetTest {
     }
 
     @Test
+    void thoseWhoWillWaitGetTurnsAtTheRateUntilTheirPatienceEnds() {
+        IntStream.range(0, HandshakeBudget.BURST).forEach(i -> fail(1, 0));
+        long patience = TimeUnit.MILLISECONDS.toNanos(60);
+        assertEquals(List.of(20_000_000L, 40_000_000L, 60_000_000L, HandshakeBudget.REFUSED),
+                IntStream.range(0, 4).mapToObj(i -> budget.reserve(new Caller(1), 0, patience)).toList());
+    }
+
+    @Test
     void successfulHandshakesCostATenth() {
         assertTrue(succeed(1));
         assertEquals(10 * HandshakeBudget.BURST - 9, IntStream.range(0, 5000).filter(i -> succeed(1)).count());

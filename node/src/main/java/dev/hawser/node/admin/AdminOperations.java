@@ -164,7 +164,8 @@ public final class AdminOperations {
     }
 
     private static <T> Operations.Handler listing(Supplier<List<T>> items, BiConsumer<T, WireWriter> write) {
-        return (_, call) -> new Reply.Result(Listings.page(call.body(), items.get(), write));
+        return (_, call) -> Operations.inTurn(4L * Listings.PAGE_BYTES,
+                () -> new Reply.Result(Listings.page(call.body(), items.get(), write)));
     }
 
     private static Reply result(Consumer<WireWriter> write) {

@@ -5,6 +5,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
 import dev.hawser.api.pools.Resource;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Credential;
@@ -107,10 +108,11 @@ public final class ProofOperations {
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + version : "event with that id"));
         }
-        Operations.reserve(Resource.BYTES, (long) RECEIPT_BYTES_PER_BYTE * batch.weight());
         if (id != null) {
             version = batch.firstVersion() + batch.draft().events().stream().map(Event::id).toList().indexOf(id);
         }
+        Operations.reserve(Resource.BYTES,
+                batch.weight() + RECEIPT_BYTES_PER_BYTE * Footprint.of(batch.stored(version, index)));
         Checkpoint checkpoint = checkpoint(shard, index);
         Grounds grounds = gatherer.gather(caller, tenant, List.of(checkpoint.claim()));
         Receipt receipt = Receipt.of(entry, version, checkpoint, grounds);

@@ -122,7 +122,8 @@ class SharesTest {
     @Test
     void repliesThatNobodyReadsStayWithinTheirTenantsShare() {
         WireWriter frame = new WireWriter();
-        IntStream.range(0, 40).forEach(i -> new Request.Read(hog, "hog", "large", 1, 2, false, null).write(frame.number(i)));
+        IntStream.range(0, 40)
+                .forEach(i -> new Request.Read(hog, "hog", "large", 1, 2, false, null).write(frame.number(i)));
         Pool bytes = node.pools().get(Resource.BYTES);
         long refusedBefore = bytes.refusals();
         List<Channel> deaf = IntStream.range(0, 8).mapToObj(_ -> Sockets.dial(node.threads().network().next(),
