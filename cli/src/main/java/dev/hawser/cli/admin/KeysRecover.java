@@ -137,7 +137,8 @@ public final class KeysRecover extends HawserCommand {
             Suspects left = Suspects.find(admin, trusted);
             Topology topology = admin.directory().topology();
             List<Doubt> review = (after != null
-                    ? left.orders().stream().map(order -> new Doubt(order.index(), order.actor() + ": " + order.summary()))
+                    ? left.orders().stream()
+                            .map(order -> new Doubt(order.index(), order.actor() + ": " + order.summary()))
                     : Stream.concat(left.nodes().stream().map(grant -> describe(grant, topology)),
                             left.credentials().stream().map(KeysRecover::describe)))
                     .toList();

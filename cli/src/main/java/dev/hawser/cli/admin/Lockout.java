@@ -57,7 +57,8 @@ final class Lockout {
             long index = -1;
             for (Authority held : secrets.read().reversed()) {
                 index = readmit(new AdminClient(client),
-                        Admin.draft(List.of(issue)).sign(Hash.parse(profile.cluster()), held.epoch(), held.signingKey()));
+                        Admin.draft(List.of(issue)).sign(Hash.parse(profile.cluster()), held.epoch(),
+                                held.signingKey()));
                 if (index >= 0) {
                     break;
                 }
@@ -66,8 +67,9 @@ final class Lockout {
                 throw overtaken(secrets);
             }
             String text = key.text(index);
-            ProfileFile.update(file, now -> new Profile(now.cluster(), now.seeds(), now.roots(), now.certificate(), text,
-                    now.authorities(), now.retirements()));
+            ProfileFile.update(file,
+                    now -> new Profile(now.cluster(), now.seeds(), now.roots(), now.certificate(), text,
+                            now.authorities(), now.retirements()));
             return index;
         }
     }

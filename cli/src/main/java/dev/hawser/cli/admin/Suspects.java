@@ -41,11 +41,13 @@ record Suspects(List<Credential> admins, List<Issued> credentials, List<Grant> n
                 inForce.values().stream().filter(Credential::admin).sorted(Comparator.comparing(Credential::name))
                         .toList(),
                 grants.stream().filter(grant -> grant.node() == 0 && inForce.containsKey(grant.credential()))
-                        .map(grant -> new Issued(grant.index(), Objects.requireNonNull(inForce.get(grant.credential()))))
+                        .map(grant -> new Issued(grant.index(),
+                                Objects.requireNonNull(inForce.get(grant.credential()))))
                         .filter(each -> !each.credential().admin()).toList(),
                 grants.stream().filter(grant -> grant.node() != 0 && !topology.node(grant.node()).removed()).toList(),
                 agreed(admin, AdminClient::audit).stream()
-                        .filter(order -> order.index() > trusted && order.authority() < newest && order.refusal() == null)
+                        .filter(order -> order.index() > trusted && order.authority() < newest
+                                && order.refusal() == null)
                         .toList());
     }
 

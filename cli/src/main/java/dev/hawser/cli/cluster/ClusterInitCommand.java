@@ -67,7 +67,8 @@ public final class ClusterInitCommand extends HawserCommand {
                 .map(node -> node.bundle() + " -> " + node.peer() + " (" + Terminal.printable(node.zone()) + ")\n")
                 .collect(Collectors.joining())
                 + "Move each bundle to its machine, keeping no copy, and start it with:\n"
-                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nBack up " + AuthorityFile.beside(profile)
+                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nBack up "
+                + AuthorityFile.beside(profile)
                 + " and lock it away: whoever has it owns the cluster. " + profile + " reads every tenant.");
     }
 

@@ -63,7 +63,8 @@ final class FoundingOptions {
     private static List<Path> clusterFiles(Path dir) throws IOException {
         try (Stream<Path> files = Files.list(dir)) {
             return files.filter(file -> String.valueOf(file.getFileName())
-                    .matches("node-[0-9]+|admin\\.(profile|authority)|ca\\.pem|cluster\\.json|founding")).sorted().toList();
+                    .matches("node-[0-9]+|admin\\.(profile|authority)|ca\\.pem|cluster\\.json|founding")).sorted()
+                    .toList();
         }
     }
 }

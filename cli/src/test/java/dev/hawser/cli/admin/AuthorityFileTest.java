@@ -29,7 +29,8 @@ class AuthorityFileTest {
             Authority authority = new AuthoritySecrets(cluster.profile).read().getFirst();
             Files.delete(file);
 
-            assertEquals(0, cluster.run(cluster.profile, "{}".getBytes(StandardCharsets.UTF_8), "append acme s").exit());
+            assertEquals(0,
+                    cluster.run(cluster.profile, "{}".getBytes(StandardCharsets.UTF_8), "append acme s").exit());
             for (String line : List.of("read acme", "status --check", "tenant list", "credential list", "audit",
                     "receipt acme s 1", "export acme --out " + dir.resolve("export"))) {
                 cluster.ok(line);

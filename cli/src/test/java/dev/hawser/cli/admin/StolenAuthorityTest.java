@@ -35,10 +35,13 @@ class StolenAuthorityTest {
 
             ok(cluster, thief, "credential create --admin --out " + profile("second"));
             Files.copy(AuthorityFile.beside(thief), AuthorityFile.beside(profile("second")));
-            String backDoor = ok(cluster, thief, "credential create --all-tenants --json --out " + profile("door")).json()
+            String backDoor = ok(cluster, thief, "credential create --all-tenants --json --out " + profile("door"))
+                    .json()
                     .get("id").asText();
-            String ownLate = cluster.ok("credential create acme --json --out " + profile("late")).json().get("id").asText();
-            ok(cluster, thief, "node add --host 127.0.0.1 --zone x --port " + cluster.sparePort + " --out " + cluster.bundle(4));
+            String ownLate = cluster.ok("credential create acme --json --out " + profile("late")).json().get("id")
+                    .asText();
+            ok(cluster, thief,
+                    "node add --host 127.0.0.1 --zone x --port " + cluster.sparePort + " --out " + cluster.bundle(4));
             cluster.start(4);
             ok(cluster, thief, "shards rebalance");
             ok(cluster, profile("second"), "credential revoke " + Profile.load(cluster.profile).key());
@@ -51,7 +54,8 @@ class StolenAuthorityTest {
             assertLockedOut(cluster, thief, profile("second"));
             assertEquals(1, topology(cluster).authorityFloor());
 
-            JsonNode second = cluster.ok("keys recover --no-wait --json --after " + lastOwn + " --keep " + ownLate).json();
+            JsonNode second = cluster.ok("keys recover --no-wait --json --after " + lastOwn + " --keep " + ownLate)
+                    .json();
             assertEquals("[4]", second.get("removed").toString());
             assertTrue(second.get("review").toString().contains("place "), second::toString);
             assertLockedOut(cluster, profile("door"));

@@ -14,7 +14,8 @@ public final class AuthorityFile {
 
     /** The usual place: {@code NAME.authority} for {@code NAME.profile}. */
     public static Path beside(Path profile) {
-        return profile.resolveSibling(String.valueOf(profile.getFileName()).replaceFirst("(\\.profile)?$", ".authority"));
+        return profile
+                .resolveSibling(String.valueOf(profile.getFileName()).replaceFirst("(\\.profile)?$", ".authority"));
     }
 
     /** {@code cluster} is the id that the file must name. */
@@ -28,9 +29,10 @@ public final class AuthorityFile {
     }
 
     public static void save(Path path, String cluster, List<Authority> authorities) throws IOException {
-        PrivateFiles.replace(path, "# The authority of a Hawser cluster. Whoever has this file owns the cluster, and no node has a copy.\n"
-                + "cluster = " + cluster + "\n" + authorities.stream()
-                        .map(each -> "authority = " + SettingsFile.encode(each.secret().bytes()) + "\n")
-                        .collect(Collectors.joining()));
+        PrivateFiles.replace(path,
+                "# The authority of a Hawser cluster. Whoever has this file owns the cluster, and no node has a copy.\n"
+                        + "cluster = " + cluster + "\n" + authorities.stream()
+                                .map(each -> "authority = " + SettingsFile.encode(each.secret().bytes()) + "\n")
+                                .collect(Collectors.joining()));
     }
 }
