@@ -11,11 +11,12 @@ holder of that file can do showed that revoking the admin key would not have bee
 | Adds a node | It is given a new key. | Listed; removed with `--after`. |
 | Gives orders while nodes take up new keys, which lasts as long as one is down | allowed | refused from the order that publishes the successor |
 | Revokes the owner's admin key | The owner cannot even send an order. | The first order needs no credential. |
-| Issues a node key of the highest epoch | The next epoch overflows, and the rotation cannot finish. | Epochs start again under a new authority. |
+| Issues a node key of the highest epoch | The next epoch overflows into the authority's number. | Epochs start again under a new authority. |
 | Also has a successor that an interrupted rotation saved | That successor is published. | No saved secret is used again. |
 | Rotates first | The owner is told to use "the other copy". | It says that the cluster is lost, and to stop the nodes. |
 
-The first row was reproduced on 0.1.0. The others are from reading its code.
+The first row was reproduced on 0.1.0. The others are from reading its code. The test of the overflow first passed without
+the fix: the extra bit is lost in an odd authority's number, so it shows only under an even one.
 
 ## Where the secret lives
 
