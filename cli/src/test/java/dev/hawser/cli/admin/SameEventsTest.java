@@ -54,7 +54,7 @@ class SameEventsTest {
     private static final String DUPLICATE = "written 0";
 
     /** @param outcome {@link #WRITTEN}, or a pattern that each refusal must contain */
-    private record Case(String stream, Event event, String outcome) {
+    record Case(String stream, Event event, String outcome) {
         @Override
         public String toString() {
             return "%.20s %.20s %.20s %.30s".formatted(stream, event.id(), event.type(), event.text());
