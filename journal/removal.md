@@ -18,14 +18,15 @@ the evidence must be as good as a delta's.
 | The signed order | An order can be signed and then refused, and any node that saw it could replay it. |
 | Deltas, served up to the removal | A real proof. But a key that was stolen and retired a year before the removal would be sent a year of tenants' names. Serving only the last key in force leaves out the usual case: revoke, then remove. |
 | A notice that the command signs after the commit | Missing if the command is interrupted, and for every removal by 0.1.0. |
-| **A majority of the directory's members, each over TLS** | Chosen. It is the majority that a delta needs, and it reveals one number. |
+| A majority of the directory's members, each over TLS | Built first. But a node that was down while most of the directory that it knows was replaced had nobody to believe. |
+| **The directory's signed map, which clients use for routes** | Chosen once it existed. Any one node can give it, it follows handovers, and every client may see it anyway. |
 
 The question goes to the client port. The peer port refuses the certificates of a retired authority during the handshake,
-and a node that slept through a rotation has one. A node asks one member at a time, at most every 4.5 s once it has backed
-off, until one has news: after a power cut, 600 nodes are out of touch at once.
+and a node that slept through a rotation has one. A node asks one other at a time, every 4.5 s once it has backed
+off: after a power cut, 600 nodes are out of touch at once.
 
-The limit: a node that was down while a majority of the directory that it knows was removed too has nobody to believe. It
-keeps its keys, never becomes current, and nobody takes what it relays.
+A client takes a map from any generation of the directory, because its lease will expose an old one. A node has no second
+check before it erases its keys, so it refuses generations that it knows to have handed over.
 
 ## Thirty seconds
 

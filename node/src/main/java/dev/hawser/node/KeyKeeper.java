@@ -61,10 +61,10 @@ final class KeyKeeper {
         directory = engine.directory();
         files = parts.threads().keys();
         alarms = parts.alarms();
-        relays = new RelayGuard(trust);
+        relays = new RelayGuard(trust, directory);
     }
 
-    /** Starts asking the directory's members about this node's key, whenever it is out of touch. */
+    /** Starts asking other nodes about this node's key, whenever it is out of touch. */
     FloorInquiry inquireWhenOutOfTouch() {
         return new FloorInquiry(node, directory, keys, trust, parts.threads().network().next(),
                 () -> links.linked().isEmpty() || !engine.isCurrent(),

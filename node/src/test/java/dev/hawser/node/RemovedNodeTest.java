@@ -12,8 +12,13 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Change;
+import dev.hawser.directory.Directory;
+import dev.hawser.node.keys.FloorInquiry;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.NodeConnection;
 import java.io.IOException;
@@ -27,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,11 +109,37 @@ class RemovedNodeTest {
             cluster.awaitWritable();
             cluster.stopNode(6);
             cluster.order(Change.RemoveNode.byForce(6));
-            until("all know", () -> cluster.nodes().stream()
-                    .allMatch(node -> node.engine().directory().topology().node(6).removed()));
+            // After these, at most two of the five whom node 6 knows as the directory are left.
+            for (int gone : List.of(5, 4, 3)) {
+                awaitMoves(cluster);
+                cluster.order(Change.RemoveNode.byForce(gone));
+                assertLeaves(cluster, gone);
+            }
+            awaitMoves(cluster);
+            assertOnlyATrueProofIsBelieved(cluster);
             cluster.startNode(6);
             assertLeaves(cluster, 6);
         }
+    }
+
+    private static void awaitMoves(TestCluster cluster) {
+        until("the directory has moved", () -> cluster.nodes().stream()
+                .noneMatch(node -> node.engine().directory().topology().placement(Shards.DIRECTORY).moving()));
+    }
+
+    private static void assertOnlyATrueProofIsBelieved(TestCluster cluster) {
+        Directory stale = new Directory(cluster.founded().genesis());
+        Supplier<Reply.RoutesProof> latest = () -> (Reply.RoutesProof) cluster.node(1).engine().directory().prover()
+                .routes(0);
+        until("the removals are signed", () -> FloorInquiry.provenFloor(stale, 3, latest.get()) == KeyRank.NONE_VALID);
+        assertEquals(KeyRank.of(0, 1), FloorInquiry.provenFloor(stale, 1, latest.get()));
+
+        RoutesProof proof = RoutesProof.decode(latest.get().proof());
+        HeadCertificate signed = proof.certificate();
+        HeadCertificate oneVoice = new HeadCertificate(signed.head(), signed.generation(),
+                signed.seals().subList(0, 1));
+        assertEquals(0, FloorInquiry.provenFloor(stale, 3, new Reply.RoutesProof(
+                new RoutesProof(null, proof.successions(), proof.handovers(), oneVoice, proof.map()).encode())));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.hawser.node.keys;
 
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
 import dev.hawser.transport.Framed;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.Sockets;
@@ -15,17 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the nodes that connect to the client port, to pass requests on, to the keys in force. One with a retired key has
- * no request read. It is told its key floor, which is how {@link FloorInquiry} learns of a removal. Thread-safe.
+ * no request read. It is sent the proof of the routes, which any client may have, and from which {@link FloorInquiry}
+ * learns of a removal. Thread-safe.
  */
 public final class RelayGuard {
-    /** The request id under which the floor is sent, unasked. */
+    /** The request id under which the proof is sent, unasked. */
     static final long NOTICE_ID = 0;
     static final int NOTICE_MILLIS = 2000;
 
     private final KnownTrust trust;
+    private final Directory directory;
     private final Map<Channel, Identity> relays = new ConcurrentHashMap<>();
 
-    public RelayGuard(KnownTrust trust) {
+    public RelayGuard(KnownTrust trust, Directory directory) {
+        this.directory = directory;
         this.trust = trust;
     }
 
@@ -39,7 +43,7 @@ public final class RelayGuard {
             channel.closeFuture().addListener(_ -> relays.remove(channel));
             if (isRetired(remote)) {
                 relays.remove(channel);
-                new Notice(channel).give(trust.keyFloor(remote.node()));
+                new Notice(channel).give(directory.prover().routes(0));
                 return;
             }
         }
@@ -59,21 +63,21 @@ public final class RelayGuard {
         return remote.rank() < trust.keyFloor(remote.node());
     }
 
-    private static final class Notice extends Framed<Long> {
+    private static final class Notice extends Framed<Reply> {
         Notice(Channel channel) {
             super(channel);
         }
 
         /** Closing at once could reset the connection before the notice is read. */
-        void give(long floor) {
+        void give(Reply proof) {
             attach(0);
-            enqueue(floor);
+            enqueue(proof);
             var _ = loop().schedule(this::close, NOTICE_MILLIS, TimeUnit.MILLISECONDS);
         }
 
         @Override
-        protected void encode(Long floor, WireWriter out) {
-            new Reply.Result(new WireWriter().number(floor).toBytes()).write(out.number(NOTICE_ID));
+        protected void encode(Reply proof, WireWriter out) {
+            proof.write(out.number(NOTICE_ID));
         }
 
         @Override
