@@ -69,6 +69,10 @@ The ballast was 1 MiB at most, or 256 padded writes, and was deleted whole at th
 could take it. It is now up to 8 MiB, and goes a sixteenth at a time. Reserving real blocks in the log's own segment would be
 stronger, but a segment is sparse and up to 128 MiB, and a restart begins a new one.
 
+The simulator passed, and then a trial on five `tmpfs` mounts did not: a node restarted there could not write a byte. The trial had
+copied its folder with `cp --sparse`, and the ballast was all zeros, so it held no room. A compressing file system would do the same.
+It is now filled with noise.
+
 The room is finite. An election writes a vote and a first entry on each member, so thousands of them on disks that something else has
 filled can use it up. A leader therefore does not hand over once its shard has no room anyway.
 

@@ -70,3 +70,27 @@ So in both misses the machine had become slower. The probe covered only the firs
 Later, on a calm host, seven runs in a row missed: three of `ff2f016` and four of `9ae16c4`, with a p99 of mostly 60 to 170 ms for
 the ten seconds afterwards. At 13.4 KB an append, each writes about 16 GB in 22 s, which is past this disk's burst. With the data in memory, two runs of
 `bd015e1` were normal after 1 s. So the disk is the cause, and the node's own queues drain in time.
+
+## Refusals in a failover
+
+One trial of 0.1.0 offered 30,000 appends a second for 60 s, killed one of five nodes, and saw 393 refused. Five places can refuse an append
+at that load. We guessed at the burst of retries filling the door's 10 MB, and made each place log its state.
+
+Three such runs on 32 cores refused nothing, and the guess was wrong: after the kill a node had at most 2.7 MB in flight. But one log
+showed something else. Ten seconds before the kill the disk had a slow spell, with a p99 of 44 to 66 ms, and the throttle took the limit from
+10.7 MiB to its floor of 1 MiB. Only 0.3 to 0.5 MB was in flight, and the whole load was being served. The limit took five seconds to
+come back. A kill in those seconds would have needed more than even the 2 MiB that light tenants are assured. Long runs use up this disk's burst,
+which would explain why short ones never showed it.
+
+So the throttle had taken delay for a queue. `bench/run kill-on-slow-disks:30000` makes that happen: every sync takes 20 ms longer from three seconds before the kill.
+
+| 0.1.0, Zipf tenants, 8 s, three runs each | Refused | Unknown |
+|---|---|---|
+| As released | 3,753; 5,817; 3,190, at the door, with the limit at or near its floor | 31; 3; 3 |
+| The limit falls only while over a fifth of it is in use | 0; 0; 0 | 0; 0; 0 |
+
+A fifth, because one tenant alone can fill a quarter. We also thought of restoring the limit whenever a peer is lost, but a pause of the node
+itself brings the same burst, and of having the client retry `overloaded`, which would hide real overload.
+
+The first trial left no log, so that this was its cause is an inference. A disk that stops for about 0.4 s at this load still fills the store's 32 MiB queue, and
+that refuses too.

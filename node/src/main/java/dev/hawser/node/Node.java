@@ -238,7 +238,7 @@ public final class Node implements AutoCloseable {
 
     private void died(Throwable cause) {
         Throwable reported = cause instanceof UncheckedIOException io ? io.getCause() : cause;
-        if (!(reported instanceof IOException)) {
+        if (!(reported instanceof IOException || reported instanceof StoreFailedException)) {
             cause.printStackTrace();
         }
         alarms().raise("stopping: " + (reported instanceof IOException ? reported.getMessage() : reported));

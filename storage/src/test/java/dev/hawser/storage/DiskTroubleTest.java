@@ -11,11 +11,13 @@ import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.storage.disk.SimulatedDisk;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +121,13 @@ class DiskTroubleTest {
         node.store.save(0, Runs.promise(0, 2, 1));
         assertTrue(isDurable(node.store.flush()));
         assertEquals(Store.Health.FULL, node.store.health());
+    }
+
+    @Test
+    void theBallastCannotBeCompressedAway() throws IOException {
+        byte[] ballast = node.disk.contents("reserve");
+        byte[] packed = new DeflaterInputStream(new ByteArrayInputStream(ballast)).readAllBytes();
+        assertTrue(packed.length >= ballast.length, packed.length + " of " + ballast.length);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.hawser.storage.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * A file that holds room for the log on a disk that fills. It is given up a slice at a time, since whatever filled the
@@ -34,7 +35,12 @@ final class Ballast {
 
     void refill() throws IOException {
         if (heldBytes() < wholeBytes) {
-            WholeFiles.replace(disk, FILE, new byte[wholeBytes]);
+            // Zeros would hold no room on a file system that compresses, or after a sparse copy.
+            ByteBuffer noise = ByteBuffer.allocate(wholeBytes);
+            while (noise.remaining() >= Long.BYTES) {
+                noise.putLong(Checksums.mix(noise.remaining()));
+            }
+            WholeFiles.replace(disk, FILE, noise.array());
             heldBytes = wholeBytes;
         }
     }
