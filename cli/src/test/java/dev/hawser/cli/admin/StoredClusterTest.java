@@ -206,7 +206,7 @@ class StoredClusterTest {
     /** Each cursor gives the appends of its feed that came after it, and no others. */
     private void assertCursorsResume() throws IOException {
         for (String line : Files.readAllLines(STORED.resolve("cursors.tsv"))) {
-            String[] row = line.split("\t");
+            String[] row = line.split("\t", -1);
             String events = cluster.ok("read " + row[1] + " --raw --cursor " + row[2]).out();
             for (Append stored : appends()) {
                 boolean inFeed = row[1].startsWith(stored.tenant) || row[1].equals("--all-tenants");
