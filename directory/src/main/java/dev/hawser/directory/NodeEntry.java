@@ -57,17 +57,15 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
 
     void write(WireWriter out) {
         spec.write(out);
-        out.u8(state.ordinal()).number(since).number(keyFloor).optional(issued, IssuedKey::write);
-        // The genesis is stored in this encoding, and has no removed node.
-        if (removed()) {
-            out.number(lastEpoch);
-        }
+        // The genesis is stored in this encoding, with one byte for the state, and has no removed node.
+        out.number(state.ordinal() + (long) lastEpoch * NodeState.ALL.size()).number(since).number(keyFloor)
+                .optional(issued, IssuedKey::write);
     }
 
     static NodeEntry read(WireReader in) {
         NodeSpec spec = NodeSpec.read(in);
-        NodeState state = in.choice(NodeState.ALL);
-        return new NodeEntry(spec, state, in.number(), in.number(), in.optional(IssuedKey::read),
-                state == NodeState.REMOVED ? in.smallNumber() : 0);
+        int packed = in.smallNumber();
+        return new NodeEntry(spec, NodeState.ALL.get(packed % NodeState.ALL.size()), in.number(), in.number(),
+                in.optional(IssuedKey::read), packed / NodeState.ALL.size());
     }
 }

@@ -117,12 +117,13 @@ final class ClientPortProbes implements AutoCloseable {
             }
         }
 
+        @SuppressWarnings("ReferenceEquality") // An attempt that was given up may still complete.
         private void dial(String address) {
             CompletableFuture<NodeConnection> attempt = NodeConnection.open(loop, tls.get(), address, node, _ -> 0,
                     Math.clamp(FAILED_DIAL_ROUNDS * roundMillis, 0, Integer.MAX_VALUE), this);
             dialling = attempt;
             attempt.whenCompleteAsync((opened, failure) -> {
-                if (attempt.equals(dialling)) {
+                if (attempt == dialling) {
                     dialling = null;
                     dialled(opened, failure);
                 } else if (opened != null) {

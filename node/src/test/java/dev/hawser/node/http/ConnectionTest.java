@@ -181,7 +181,9 @@ class ConnectionTest implements Backend {
         };
         assertTrue(!proxyIsKnown || served.test("good"));
         for (int round = 0; round < 8; round++) {
-            IntStream.range(0, 500).forEach(_ -> served.test("bad"));
+            for (int i = 0; i < 500; i++) {
+                var _ = served.test("bad");
+            }
             assertTrue(served.test("good"), "round " + round);
         }
         assertEquals(List.of(), refusals);

@@ -51,7 +51,8 @@ class FeedLeaseTest {
         }, reserve());
         Request request = new Request.Feed("key", "t", null, 0, 0, 500, 0);
         lease.send(request).join();
-        assertTrue(fetch(lease(), MIB) && fetch(lease(), MIB));
+        assertTrue(fetch(lease(), MIB));
+        assertTrue(fetch(lease(), MIB));
         lease.send(request).join();
         assertEquals(List.of(500, 8), limits);
     }
