@@ -21,7 +21,7 @@ The aim was a root that refuses forgeries and still takes every honest old recei
 Once every key of a receipt is in a thief's hands, the thief's receipt and the honest one are made alike. Only something
 written later can tell them apart, and it must be in the receipt or, for each receipt, in the root. So no small root keeps
 all old receipts. What is within reach is the common case: a receipt of 0.1.0 has three seals of five, so one removal
-would end at least three in five of its shard's receipts. With all five it outlives two. A gathering now waits for
+would end about three in five of its shard's receipts. With all five it outlives two. A gathering now waits for
 healthy members beyond the majority, for at most a quarter of the failure timeout. A receipt of a small event, with five
 nodes and 64 shards, grew from 3,670 to 4,564 bytes.
 
@@ -62,5 +62,5 @@ one. The price is that a member that signs a false hash spoils the export, and i
 ## Two verifiers
 
 The JavaScript verifier's new parts were written by the author of the Java ones, so they are less independent than its
-receipts were. The tests give both the same honest, forged and mutated files. Comparing them showed that Java took Base64
+receipts were. The tests give both the same honest, forged and mutated files. Reading them side by side showed that Java took Base64
 without padding, and UTF-16, and that JavaScript took any number of repeated seals. Both now follow `formats.md`.
