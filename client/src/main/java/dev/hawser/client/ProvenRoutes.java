@@ -70,6 +70,8 @@ final class ProvenRoutes {
         known.authorityKeys().forEach((epoch, key) -> ProofException.require(
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
                 "it names another authority " + epoch));
+        ProofException.require(certificate.generation() >= map.seating(Shards.DIRECTORY).settled(),
+                "it is signed by members that had already handed the directory over");
         TrustChain.Generation signers = signers(chain, certificate.generation(), proof.handovers());
         requireInForce(certificate.seals());
         DirectoryHead next = certificate.head();
@@ -104,7 +106,7 @@ final class ProvenRoutes {
         }
         int start = givenBy(handovers.get(first));
         List<Integer> givers = known.directoryMembers().get(start);
-        if (givers == null) {
+        if (givers == null || start < map.seating(Shards.DIRECTORY).settled()) {
             throw new ProofException("it does not show who directory generation " + start + " are");
         }
         TrustChain.Generation reached = new TrustChain.Generation(start, givers);

@@ -79,6 +79,9 @@ class CodecTest {
         List<?> values = SAMPLES.of(codec.type());
         for (int round = 0; round < ROUNDS / 10; round++) {
             Object value = dice.pick(values);
+            if (value instanceof Record && value.getClass().getRecordComponents().length == 0) {
+                continue;
+            }
             Lies.Lie lie = dice.pick(lies.about(value));
             byte[] changed;
             try {

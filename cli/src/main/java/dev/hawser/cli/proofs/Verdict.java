@@ -50,7 +50,7 @@ sealed interface Verdict {
             Through entry, List<Integer> signers, Known retirements) implements Verdict {}
 
     /**
-     * A verified export.
+     * What an export that verifies shows.
      *
      * @param complete whether it is shown to hold all that was acknowledged before the cluster saw the challenge
      * @param asOfMs when that was, by the signers' clocks

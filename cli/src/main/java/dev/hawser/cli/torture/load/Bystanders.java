@@ -92,7 +92,7 @@ public final class Bystanders implements AutoCloseable {
     /** Has each of them append and read, as do the command and an HTTPS caller who still has the node's address. */
     public void wake() throws IOException, InterruptedException {
         woken.complete(null);
-        List<Parallel.Action<Void>> all = new ArrayList<>();
+        List<Parallel.Action<Integer>> all = new ArrayList<>();
         for (int i = 0; i < uses.size(); i++) {
             Use use = uses.get(i);
             HawserClient client = idle.get(i);
@@ -106,7 +106,7 @@ public final class Bystanders implements AutoCloseable {
         oldProfiles.forEach(profile -> all.add(_ -> readByCommand(profile)));
         all.add(_ -> caller.append(Via.HTTP, node, newAppend()));
         all.add(_ -> caller.read(Via.HTTP, node, account.read(0, 1, true, null)));
-        Parallel.forEach(all.size(), all, action -> action.apply(null));
+        Parallel.forEach(all.size(), all, action -> action.apply(node));
         for (Thread call : pausedCalls) {
             call.join();
         }
