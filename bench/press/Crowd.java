@@ -127,7 +127,7 @@ final class Crowd {
         ByteBuf all = Unpooled.buffer();
         for (int sent = 0; sent < count;) {
             WireWriter out = new WireWriter();
-            for (int items = 0; sent < count && items < 4000 && out.size() < 256 << 10; items++, sent++) {
+            for (int items = 0; sent < count && items < 512 && out.size() < 256 << 10; items++, sent++) {
                 requests.get().write(out.number(1));
             }
             all.writeInt(out.size()).writeBytes(out.array(), 0, out.size());

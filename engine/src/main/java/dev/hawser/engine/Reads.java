@@ -32,8 +32,8 @@ final class Reads {
     void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
         Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own, pending);
-        Runnable serve = () -> offload(pending, () -> Pages.serve(shard, set, pending,
-                () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get()));
+        Runnable serve = () -> offload(shard, pending,
+                () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
         if (own == null) {
             whenFresh(shard, pending, serve);
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
@@ -44,12 +44,17 @@ final class Reads {
         }
     }
 
-    private void offload(PendingRead pending, Runnable task) {
+    private void offload(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
         if (pending.reservation.payersTotal(Resource.READS) <= FEW_READS) {
-            loop.platform.offload(false, task);
+            loop.platform.offload(false, () -> Pages.serve(shard, set, pending, build));
         } else {
-            loop.platform.offload(pending.reservation.payer(), task);
+            inTurn(shard, pending, build);
         }
+    }
+
+    private void inTurn(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
+        loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending,
+                () -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.get()));
     }
 
     /** Returns the refusal, if the payer has too many long pages under way. */
@@ -57,7 +62,7 @@ final class Reads {
         if (!pending.reservation.add(Resource.BULK_READS, 1)) {
             return pending.reservation.refusal(Resource.BULK_READS);
         }
-        loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending, page));
+        inTurn(shard, pending, page);
         return null;
     }
 
@@ -78,7 +83,7 @@ final class Reads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after) {
-        loop.platform.offload(read.pending.reservation.payer(), () -> Pages.serve(read.shard, set, read.pending, () -> {
+        inTurn(read.shard, read.pending, () -> {
             if (!pages.holds(read.shard, read.feed.seen())) {
                 return Pages.OTHER_HISTORY;
             }
@@ -93,7 +98,7 @@ final class Reads {
             }
             awaitMore(read, page);
             return null;
-        }));
+        });
     }
 
     private void awaitMore(FeedRead read, Reply.FeedPage empty) {

@@ -153,7 +153,9 @@ public final class Node implements AutoCloseable {
     /** Passes a request on with {@code sender}, and holds a reservation for it here until it is answered. */
     public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
         new ClientDoor(engine().directory(), null, (admitted, reservation, answer) -> {
-            if (reservation.add(Resource.BYTES, Footprint.expectedReply(admitted))) {
+            long page = Footprint.expectedReply(admitted);
+            if ((page <= Reservation.SMALL_BYTES || !reservation.isPayerOutOfMemory())
+                    && reservation.add(Resource.BYTES, page)) {
                 sender.accept(admitted, answer);
             } else {
                 answer.accept(reservation.refusal(Resource.BYTES));

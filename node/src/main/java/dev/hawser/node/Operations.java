@@ -96,6 +96,15 @@ public final class Operations {
         reserve(RUNNING.get().reservation(), resource, amount);
     }
 
+    /** For a handler that is about to make a proof, whose size it cannot know yet. */
+    public static void reserveProof() {
+        Reservation reservation = RUNNING.get().reservation();
+        if (reservation.isPayerOutOfMemory()) {
+            throw new RefusedException(reservation.refusal(Resource.BYTES));
+        }
+        reserve(reservation, Resource.PROOFS, 1);
+    }
+
     /** For a handler that reads much: waits for its payer's turn at the bulk threads, reserves, and works there. */
     public static <T> T inTurn(long bytes, Supplier<T> work) {
         Running running = RUNNING.get();

@@ -25,7 +25,8 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     private static final int LENGTH_BYTES = 4;
     /** Items share a frame until it reaches this size. */
     private static final int BATCH_BYTES = 256 << 10;
-    protected static final int BATCH_ITEMS = 4096;
+    /** A frame is handled in one go, so this bounds how long one connection keeps its thread from the others. */
+    protected static final int BATCH_ITEMS = 512;
     private static final int FLUSH_BYTES = 1 << 20;
     private static final int KEPT_SCRATCH_BYTES = 4 << 20;
     private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);

@@ -15,11 +15,14 @@ public final class Pool {
     private static final int HELD_PER_FREE = 3;
     private static final int OPERATORS_PART = 16;
 
+    private record Refused(long amount, long headroom) {}
+
     private final long capacity;
     private final Reply.Failure refusal;
     private final AtomicLong used = new AtomicLong();
     /** Only payers that hold something, so the capacity bounds this too. */
     private final Map<Payer, Long> held = new ConcurrentHashMap<>();
+    private final Map<Payer, Refused> lastRefused = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
 
     Pool(Resource resource, long capacity) {
@@ -34,14 +37,15 @@ public final class Pool {
      * @param headroom how much of the pool to treat as not there
      */
     boolean take(Payer payer, long amount, long headroom) {
-        long limit = capacity - headroom - (payer.kind() == Payer.Kind.OPERATORS ? 0 : capacity / OPERATORS_PART);
         long own = heldBy(payer);
         long before;
         do {
             before = used.get();
-            long free = limit - before - amount;
-            if (free < 0 || (own > 0 && own + amount > HELD_PER_FREE * free)) {
+            if (!fits(payer, own, amount, before + headroom)) {
                 refusals.increment();
+                if (own >= amount) {
+                    lastRefused.put(payer, new Refused(amount, headroom));
+                }
                 return false;
             }
         } while (!used.compareAndSet(before, before + amount));
@@ -49,9 +53,28 @@ public final class Pool {
         return true;
     }
 
+    private boolean fits(Payer payer, long own, long amount, long taken) {
+        long reserve = payer.kind() == Payer.Kind.OPERATORS ? 0 : capacity / OPERATORS_PART;
+        long free = capacity - reserve - taken - amount;
+        return free >= 0 && (own == 0 || own + amount <= HELD_PER_FREE * free);
+    }
+
     void give(Payer payer, long amount) {
-        held.computeIfPresent(payer, (same, own) -> own == amount ? null : own - amount);
+        if (held.computeIfPresent(payer, (same, own) -> own == amount ? null : own - amount) == null) {
+            lastRefused.remove(payer);
+        }
         used.addAndGet(-amount);
+    }
+
+    /** Whether what the payer itself holds has had it refused, and the same would be refused again. Counts as a refusal. */
+    boolean isStillRefusing(Payer payer) {
+        Refused last = lastRefused.get(payer);
+        long own = last == null ? 0 : heldBy(payer);
+        if (last == null || own < last.amount() || fits(payer, own, last.amount(), used.get() + last.headroom())) {
+            return false;
+        }
+        refusals.increment();
+        return true;
     }
 
     public long heldBy(Payer payer) {

@@ -66,6 +66,14 @@ public final class Reservation implements AutoCloseable {
         return amounts[resource.ordinal()];
     }
 
+    /**
+     * Whether the payer has run out of memory, and has not yet given back enough. Ask before dear work whose size is not
+     * known until it is half done, or a payer at its limit would have most of it done in vain.
+     */
+    public boolean isPayerOutOfMemory() {
+        return pools.get(Resource.BYTES).isStillRefusing(payer);
+    }
+
     /** What the payer holds in all its reservations. */
     public long payersTotal(Resource resource) {
         return pools.get(resource).heldBy(payer);

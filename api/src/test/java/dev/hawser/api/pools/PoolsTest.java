@@ -46,6 +46,18 @@ class PoolsTest {
     }
 
     @Test
+    void onlyAPayerThatHasFilledItsOwnShareIsOutOfMemoryAndOnlyUntilItGivesBack() {
+        Reservation first = pools.open(HOG);
+        assertTrue(first.add(Resource.BYTES, 2 * MIB));
+        fill(HOG, Resource.BYTES, MIB);
+        Reservation neighbour = pools.open(Payer.tenant("neighbour"));
+        assertTrue(neighbour.add(Resource.BYTES, 1024) && !neighbour.add(Resource.BYTES, 50 * MIB));
+        assertEquals(List.of(true, false), List.of(first.isPayerOutOfMemory(), neighbour.isPayerOutOfMemory()));
+        first.close();
+        assertFalse(pools.open(HOG).isPayerOutOfMemory());
+    }
+
+    @Test
     void aClosedReservationTakesNothing() {
         Reservation reservation = pools.open(HOG);
         assertTrue(reservation.add(Resource.BYTES, MIB));

@@ -90,7 +90,7 @@ public final class ProofOperations {
     }
 
     private byte[] receipt(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
-        Operations.reserve(Resource.PROOFS, 1);
+        Operations.reserveProof();
         String stream = in.string();
         long version = in.number();
         String id = in.optional(WireReader::string);
@@ -144,7 +144,7 @@ public final class ProofOperations {
     }
 
     private byte[] grounds(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
-        Operations.reserve(Resource.PROOFS, 1);
+        Operations.reserveProof();
         return gatherer.gather(caller, tenant, claims(tenant, in)).write(new WireWriter()).toBytes();
     }
 
@@ -165,7 +165,7 @@ public final class ProofOperations {
         if (slot == null || !slot.position().equals(covering.position())) {
             throw refusal(ErrorCode.BEHIND, "this node does not hold that entry of shard " + shard);
         }
-        Operations.reserve(Resource.PROOFS, 1);
+        Operations.reserveProof();
         return Operations.inTurn(PAGE_BYTES,
                 () -> ExportPage.encode(index -> run(shard, index), tenant.id(), first, last));
     }
