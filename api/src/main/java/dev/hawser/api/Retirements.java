@@ -12,10 +12,11 @@ import java.util.Map;
  * @param keyFloors by node, the lowest {@link KeyRank} that is not retired, where the authority's floor does not say it
  * @param authorityKeys by epoch, the public key in hex of each authority in force
  * @param directoryMembers by generation, the members ordered for the directory
+ * @param directoryGeneration the one that had taken the directory over; earlier ones keep their keys, but sign no news
  */
 public record Retirements(long version, int authorityFloor, Map<Integer, Long> keyFloors,
-        Map<Integer, String> authorityKeys, Map<Integer, List<Integer>> directoryMembers) {
-    public static final Retirements NONE = new Retirements(0, 0, Map.of(), Map.of(), Map.of());
+        Map<Integer, String> authorityKeys, Map<Integer, List<Integer>> directoryMembers, int directoryGeneration) {
+    public static final Retirements NONE = new Retirements(0, 0, Map.of(), Map.of(), Map.of(), 0);
 
     public Retirements {
         keyFloors = Map.copyOf(keyFloors);

@@ -6,6 +6,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -57,22 +59,28 @@ public final class HawserClient implements AutoCloseable {
      * A client with no credential and no seeds, for a server that passes on its callers' requests with {@link #send}.
      *
      * @param tls asked for each new connection, so that certificates can change
+     * @param proof the server's own answer to {@link Request.ProveRoutes#NOTHING}: one object for as long as it holds
      * @param options must name a source of routes
      */
-    public static HawserClient forwarding(String cluster, Supplier<SslContext> tls, ClientOptions options) {
+    public static HawserClient forwarding(String cluster, Supplier<SslContext> tls, Supplier<Reply> proof,
+            ClientOptions options) {
         if (options.routes() == null) {
             throw new IllegalArgumentException(
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
-        return over(() -> new NettyIo(tls), cluster, List.of(), Retirements.NONE, options);
+        return start(new Shared(cluster, List.of(), Retirements.NONE, options), () -> new NettyIo(tls), proof);
     }
 
     /** For the simulator: a client with no credential, each of whose threads is taken from {@code threads}. */
     public static HawserClient over(Supplier<Io> threads, String cluster, List<String> seeds, Retirements known,
             ClientOptions options) {
-        Shared shared = new Shared(cluster, seeds, known, options);
-        Lanes lanes = new Lanes(shared, threads);
-        return new HawserClient(lanes, new ClientThreads(lanes::onLaneThread), "", options.timeout().toNanos(), 0);
+        return start(new Shared(cluster, seeds, known, options), threads, null);
+    }
+
+    private static HawserClient start(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
+        Lanes lanes = new Lanes(shared, threads, localProof);
+        return new HawserClient(lanes, new ClientThreads(lanes::onLaneThread), "",
+                shared.options().timeout().toNanos(), 0);
     }
 
     /** The cluster's id, in hex. */
@@ -179,6 +187,12 @@ public final class HawserClient implements AutoCloseable {
 
     public CompletableFuture<Reply.Routes> routesAsync() {
         return ask(new Request.Routes(key), Reply.Routes.class);
+    }
+
+    /** For the admin commands: the directory's generations in the latest proven routes, or none before the first. */
+    public List<List<Integer>> directoryMembers() {
+        ClusterMap map = lanes.provenMap();
+        return map == null ? List.of() : map.seating(Shards.DIRECTORY).generations();
     }
 
     /** Proof, as JSON, that the event with this version was committed. {@code hawser verify} checks it offline. */

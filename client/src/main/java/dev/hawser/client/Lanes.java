@@ -3,6 +3,8 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -12,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client's threads, behind the door that checks requests and bounds their memory. */
 final class Lanes {
@@ -20,12 +23,14 @@ final class Lanes {
     private static final int CLOSE_SECONDS = 10;
 
     private final Shared shared;
+    private final @Nullable LocalProofs local;
     private final List<Lane> lanes;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Reply.Failure full;
 
-    Lanes(Shared shared, Supplier<Io> threads) {
+    Lanes(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
         this.shared = shared;
+        local = localProof == null ? null : new LocalProofs(shared, localProof);
         lanes = Stream.generate(() -> new Lane(shared, threads.get())).limit(shared.options().threads()).toList();
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
                 + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
@@ -35,10 +40,26 @@ final class Lanes {
         return shared.cluster();
     }
 
+    /** Null until a node has proved one. */
+    @Nullable
+    ClusterMap provenMap() {
+        ProvenRoutes proven = shared.proven().get();
+        return proven == null ? null : proven.map;
+    }
+
     void send(Request request, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
         Reply.Failure refusal = Checks.refusal(request);
         if (refusal != null) {
             onReply.accept(refusal);
+            return;
+        }
+        try {
+            if (local != null) {
+                local.catchUp();
+            }
+        } catch (ProofException e) {
+            onReply.accept(
+                    Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node cannot prove its routes: " + e.getMessage()));
             return;
         }
         int bytes = Checks.bytes(request);

@@ -2,7 +2,6 @@ package dev.hawser.client;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 
@@ -10,17 +9,8 @@ import dev.hawser.protocol.trust.RoutesProof;
 public final class ProvenRetirements {
     private ProvenRetirements() {}
 
-    /**
-     * What is known, with what the proof adds. Throws {@link ProofException} if it does not hold.
-     *
-     * @param settled the directory's earlier generations have handed over, so nothing that they sign is news
-     */
-    public static Retirements advance(Hash cluster, byte[] genesis, Retirements known, int settled, RoutesProof proof) {
-        HeadCertificate certificate = proof.certificate();
-        ProofException.require(certificate != null && certificate.generation() >= settled,
-                "it is not signed by the directory's present members");
-        return ProvenRoutes.founding(cluster, genesis, known).advance(new RoutesProof(null, proof.successions(),
-                proof.handovers().stream().filter(each -> each.checkpoint().claim().generation() >= settled).toList(),
-                certificate, proof.map())).known;
+    /** What is known, with what the proof adds. Throws {@link ProofException} if it does not hold. */
+    public static Retirements advance(Hash cluster, byte[] genesis, Retirements known, RoutesProof proof) {
+        return ProvenRoutes.founding(cluster, genesis, known).advance(proof).known;
     }
 }

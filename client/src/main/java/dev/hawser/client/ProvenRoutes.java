@@ -63,6 +63,8 @@ final class ProvenRoutes {
     ProvenRoutes advance(RoutesProof proof) {
         HeadCertificate certificate = proof.certificate();
         if (certificate == null || certificate.head().version() <= head.version()) {
+            // The genesis names members too, who may have handed over long before the profile was written.
+            requireNotSuperseded(map.seating(Shards.DIRECTORY).settled());
             return this;
         }
         TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), BOUNCY_CASTLE);
@@ -70,8 +72,7 @@ final class ProvenRoutes {
         known.authorityKeys().forEach((epoch, key) -> ProofException.require(
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
                 "it names another authority " + epoch));
-        ProofException.require(certificate.generation() >= map.seating(Shards.DIRECTORY).settled(),
-                "it is signed by members that had already handed the directory over");
+        requireNotSuperseded(certificate.generation());
         TrustChain.Generation signers = signers(chain, certificate.generation(), proof.handovers());
         requireInForce(certificate.seals());
         DirectoryHead next = certificate.head();
@@ -105,8 +106,9 @@ final class ProvenRoutes {
             first--;
         }
         int start = givenBy(handovers.get(first));
+        requireNotSuperseded(start);
         List<Integer> givers = known.directoryMembers().get(start);
-        if (givers == null || start < map.seating(Shards.DIRECTORY).settled()) {
+        if (givers == null) {
             throw new ProofException("it does not show who directory generation " + start + " are");
         }
         TrustChain.Generation reached = new TrustChain.Generation(start, givers);
@@ -119,6 +121,11 @@ final class ProvenRoutes {
 
     private static int givenBy(Handover handover) {
         return handover.checkpoint().claim().generation();
+    }
+
+    private void requireNotSuperseded(int generation) {
+        ProofException.require(generation >= known.directoryGeneration(),
+                "it rests on members that had already handed the directory over");
     }
 
     private void requireInForce(List<Seal> seals) {
@@ -146,6 +153,7 @@ final class ProvenRoutes {
             members.put(directory.settled() + i, directory.generations().get(i));
         }
         return new Retirements(Math.max(before.version(), map.version()),
-                Math.max(before.authorityFloor(), authorityFloor), floors, keys, members);
+                Math.max(before.authorityFloor(), authorityFloor), floors, keys, members,
+                Math.max(before.directoryGeneration(), directory.settled()));
     }
 }

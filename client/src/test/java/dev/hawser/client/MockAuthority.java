@@ -63,12 +63,16 @@ final class MockAuthority {
 
     /** A proof of the map, sealed by these nodes with keys of that rank. */
     Reply prove(DirectoryHead head, ClusterMap map, List<Integer> signers, long rank) {
-        Hash cluster = genesis.cluster();
-        List<Seal> seals = signers.stream().map(node -> new Signer(cluster,
-                Enrolment.issue(cluster, signingKey, node, rank, signingKey.publicKey()), signingKey)
-                .seal(head.digest(cluster))).toList();
         return new Reply.RoutesProof(new RoutesProof(genesis.encode(), List.of(), List.of(),
-                new HeadCertificate(head, 0, seals), map.encode()).encode());
+                new HeadCertificate(head, 0, seals(head.digest(genesis.cluster()), signers, rank)), map.encode())
+                .encode());
+    }
+
+    List<Seal> seals(Hash statement, List<Integer> signers, long rank) {
+        Hash cluster = genesis.cluster();
+        return signers.stream().map(node -> new Signer(cluster,
+                Enrolment.issue(cluster, signingKey, node, rank, signingKey.publicKey()), signingKey).seal(statement))
+                .toList();
     }
 
     TlsKey issue(Identity.Role role, int node, long rank) {

@@ -241,6 +241,7 @@ class RoutingTest extends ClientFixture {
         Profile profile = cluster.profile();
         SslContext tls = profile.tls();
         try (HawserClient forwarder = HawserClient.forwarding(profile.cluster(), () -> tls,
+                () -> cluster.answer(1, new Request.ProveRoutes(Request.ProveRoutes.NOTHING)),
                 PATIENT.withRoutes(cluster::routes))) {
             assertEquals(new Reply.Appended(1, "token", 1),
                     forwarder.send(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a"))).join());

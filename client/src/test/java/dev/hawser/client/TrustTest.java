@@ -133,7 +133,7 @@ class TrustTest extends ClientFixture {
                     () -> fresh.withTimeout(Duration.ofSeconds(1)).append("t", "s", event("a"))).getMessage()
                     .contains("contradict"));
         }
-        Retirements current = new Retirements(1, 0, Map.of(1, 2L, 2, 2L), Map.of(), Map.of());
+        Retirements current = new Retirements(1, 0, Map.of(1, 2L, 2, 2L), Map.of(), Map.of(), 0);
         try (HawserClient fresh = HawserClient.connect(old.withRetirements(current), PATIENT)) {
             assertEquals(1, fresh.append("t", "s", event("a")).version());
         }

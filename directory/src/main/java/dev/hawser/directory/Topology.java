@@ -115,7 +115,8 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
                 authorities.stream().skip(authorityFloor)
                         .collect(Collectors.toMap(AuthorityKey::epoch, each -> each.key().bits().toString())),
                 IntStream.range(0, generations.size()).boxed()
-                        .collect(Collectors.toMap(at -> at, at -> generations.get(at).voters())));
+                        .collect(Collectors.toMap(at -> at, at -> generations.get(at).voters())),
+                placement(Shards.DIRECTORY).settled());
     }
 
     public void write(WireWriter out) {

@@ -87,6 +87,7 @@ public final class Node implements AutoCloseable {
             operations = new Operations(directory, wiring.engine::isCurrent, alarms, threads);
             wiring.keeper.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
+                    () -> directory.prover().routes(Request.ProveRoutes.NOTHING),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())
                             // The pools refuse first, and by tenant.
                             .withMemoryBytes(pools().get(Resource.BYTES).capacity()));

@@ -179,7 +179,7 @@ final class World {
         handovers.forEach(each -> members.put(each.control().roster().target(), each.control().roster().incoming()));
         int newest = authorities.size() - 1;
         return new Retirements(100, newest, keyFloors,
-                Map.of(newest, authorities.getLast().publicKey().bits().toString()), members);
+                Map.of(newest, authorities.getLast().publicKey().bits().toString()), members, directoryGeneration);
     }
 
     Retirements removing(List<Integer> nodes) {

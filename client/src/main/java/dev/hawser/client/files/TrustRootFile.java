@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public record TrustRootFile(String cluster, Retirements retirements) {
     public static final String NAME = "trust.root";
     public static final List<String> SETTINGS = List.of("cluster", "directory-version", "authority-floor",
-            "authority-key", "directory-members", "key-floor");
+            "directory-generation", "authority-key", "directory-members", "key-floor");
 
     private static final String REMOVED = "removed";
 
@@ -35,7 +35,8 @@ public record TrustRootFile(String cluster, Retirements retirements) {
                 file.optional("authority-floor", value -> (int) number(value, 7), 0),
                 table(file, "key-floor", rank -> rank.equals(REMOVED) ? KeyRank.NONE_VALID : number(rank, 18)),
                 table(file, "authority-key", key -> hex(key, "a key")), table(file, "directory-members",
-                        nodes -> Stream.of(nodes.split(" +")).map(node -> (int) number(node, 9)).toList()));
+                        nodes -> Stream.of(nodes.split(" +")).map(node -> (int) number(node, 9)).toList()),
+                file.optional("directory-generation", value -> (int) number(value, 9), 0));
         // Floors alone would let a retired authority name a successor of its own, and retired members theirs.
         if (!known.equals(Retirements.NONE)
                 && !(known.authorityKeys().containsKey(known.authorityFloor())
@@ -60,7 +61,8 @@ public record TrustRootFile(String cluster, Retirements retirements) {
             return List.of();
         }
         List<String> lines = new ArrayList<>(
-                List.of("directory-version = " + known.version(), "authority-floor = " + known.authorityFloor()));
+                List.of("directory-version = " + known.version(), "authority-floor = " + known.authorityFloor(),
+                        "directory-generation = " + known.directoryGeneration()));
         new TreeMap<>(known.keyFloors()).forEach((node, floor) -> lines
                 .add("key-floor = " + node + " " + (floor == KeyRank.NONE_VALID ? REMOVED : floor.toString())));
         // Last, since they are required: a file that is cut short is refused, and does not just know less.

@@ -5,7 +5,6 @@ import dev.hawser.client.ProvenRetirements;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.NodeEntry;
 import dev.hawser.directory.Topology;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.transport.NodeConnection;
@@ -97,8 +96,7 @@ public final class FloorInquiry implements AutoCloseable, NodeConnection.Listene
         Topology topology = directory.topology();
         try {
             return ProvenRetirements.advance(directory.cluster(), directory.genesis().encode(),
-                    topology.retirements(directory.version()), topology.placement(Shards.DIRECTORY).settled(),
-                    RoutesProof.decode(proof.proof())).keyFloor(node);
+                    topology.retirements(directory.version()), RoutesProof.decode(proof.proof())).keyFloor(node);
         } catch (ProofException | MalformedException unproven) {
             return 0;
         }

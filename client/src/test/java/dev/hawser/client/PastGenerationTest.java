@@ -1,0 +1,120 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.protocol.trust.Handover;
+import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.RoutesProof;
+import dev.hawser.protocol.trust.TenantProof;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The directory has gone from nodes 1 to 3 to nodes 2 to 4. Nodes 1 and 2, whose keys are in force, sign on. */
+class PastGenerationTest extends ClientFixture {
+    private static final List<Integer> FOUNDERS = List.of(1, 2, 3);
+    private static final List<Integer> PRESENT = List.of(2, 3, 4);
+    private static final List<Integer> LIARS = List.of(1, 2);
+    private static final Retirements CURRENT = new Retirements(5, 0, Map.of(), Map.of(),
+            Map.of(0, FOUNDERS, 1, PRESENT), 1);
+
+    @Test
+    void aClientThatHasSeenTheMoveTakesNothingFromThem() {
+        ProvenRoutes moved = founding(Retirements.NONE).advance(honest());
+        forgeries().forEach(forged -> assertRefused(moved, forged));
+    }
+
+    @Test
+    void aCurrentProfileTakesNothingFromThemNorTheGenesisAlone() {
+        forgeries().forEach(forged -> assertRefused(founding(CURRENT), forged));
+        assertRefused(founding(CURRENT), new RoutesProof(null, List.of(), List.of(), null, null));
+        assertEquals(List.of(PRESENT), founding(CURRENT).advance(honest()).routes.shards());
+    }
+
+    @Test
+    void aNodeThatForwardsStartsFromItsOwnDirectory() {
+        Reply own = new Reply.RoutesProof(honest().encode());
+        Reply forged = new Reply.RoutesProof(forgeries().get(0).encode());
+        cluster.members = PRESENT;
+        cluster.leader = 3;
+        cluster.script = (node, request) -> request instanceof Request.ProveRoutes
+                ? forged
+                : node == 1 && request instanceof Request.Append ? new Reply.Appended(99, "false", 1) : null;
+        SslContext tls = cluster.profile().tls();
+        try (HawserClient forwarder = HawserClient.forwarding(cluster.authority.cluster(), () -> tls, () -> own,
+                PATIENT.withRoutes(cluster::routes))) {
+            assertEquals(1, forwarder.withKey(MockCluster.KEY).append("t", "s", event("a")).version());
+        }
+        assertFalse(cluster.got(Request.Append.class).contains(1));
+    }
+
+    private static void assertRefused(ProvenRoutes held, RoutesProof proof) {
+        String why = assertThrows(ProofException.class, () -> held.advance(proof)).getMessage();
+        assertTrue(why.contains("handed the directory over"), why);
+    }
+
+    private RoutesProof honest() {
+        return proof(5, 1, PRESENT, PRESENT, List.of(handover(1, PRESENT)));
+    }
+
+    /** Routes in their own name, and in that of a generation which they invent. Each holds for a first-day client. */
+    private List<RoutesProof> forgeries() {
+        List<RoutesProof> forged = List.of(proof(1000, 0, LIARS, List.of(1), List.of()),
+                proof(1000, 7, List.of(1), List.of(1), List.of(handover(7, List.of(1)))));
+        forged.forEach(each -> assertEquals(1000, founding(Retirements.NONE).advance(each).head.version()));
+        return forged;
+    }
+
+    private ProvenRoutes founding(Retirements known) {
+        return ProvenRoutes.founding(id(), cluster.authority.genesis.encode(), known);
+    }
+
+    private RoutesProof proof(long version, int generation, List<Integer> directory, List<Integer> shard,
+            List<Handover> handovers) {
+        ClusterMap map = new ClusterMap(version, cluster.map().nodes(), List.of(
+                new ClusterMap.Seating(generation, List.of(directory)), new ClusterMap.Seating(0, List.of(shard))));
+        DirectoryHead head = new DirectoryHead(version, ClusterMap.digest(map.encode()), 1,
+                TenantProof.leaf(Hash.ZERO, "t", MockCluster.SHARDS));
+        return new RoutesProof(cluster.authority.genesis.encode(), List.of(), handovers,
+                new HeadCertificate(head, generation, cluster.authority.seals(head.digest(id()), directory, 1)),
+                map.encode());
+    }
+
+    private Handover handover(int target, List<Integer> incoming) {
+        Roster roster = new Roster(0, FOUNDERS, target, incoming, false,
+                Roster.nodesOf(FOUNDERS, incoming).stream().map(node -> new Roster.Member(node, 0, 0)).toList());
+        Control control = new Control(roster, 0, new TermProof(
+                new Ballot(Shards.DIRECTORY, 1, true, 1, 7, Position.origin(id(), Shards.DIRECTORY),
+                        new Electorate(0, 0)),
+                List.of()));
+        Header header = new Header(Shards.DIRECTORY, 1, 1, Hash.ZERO, Hash.ZERO, control.digest());
+        Claim claim = new Claim(Shards.DIRECTORY, header.position(id()), 0);
+        return new Handover(header, control, List.of(),
+                new Checkpoint(claim, cluster.authority.seals(claim.digest(id()), LIARS, 1)));
+    }
+
+    private Hash id() {
+        return cluster.authority.genesis.cluster();
+    }
+}
