@@ -89,7 +89,14 @@ public final class Nemesis {
     /** Returns false if the cluster did not recover, since further faults could then exceed what is promised. */
     private boolean take(List<Named> faults) throws InterruptedException {
         Recorder recorder = stage.recorder();
-        ClusterStatus before = stage.admin().survey();
+        ClusterStatus before;
+        try {
+            before = stage.admin().survey();
+        } catch (CliException e) {
+            recorder.stuck("no status before " + faults.getFirst().name() + ": " + e.getMessage());
+            Health.await(stage.admin(), RECOVERY_LIMIT);
+            return false;
+        }
         List<Step> steps = faults.stream()
                 .map(_ -> new Step(stage, disks, before, faults.size() == 1, random.split())).toList();
         long start = recorder.now();
