@@ -106,7 +106,7 @@ Promises that torture's rules do not cover:
 | `node vouch`, `--accept-loss`, `safe-to-stop`, quotas | Not among the command's faults. | `MembershipTest`, `AccountsTest` |
 | A pass opens one node only; an old key's connections close in 24 s | No trespass shows a pass to the wrong node. | `PassTest` |
 | A new client finds the cluster from old seeds | Its refusals count as inconclusive. | `RoutingTest`, `RemovedSeedTest` |
-| A receipt can be had at any time after the append | A refused request is not recorded. | |
+| A receipt can be had at any time after the append | A refusal counts only in the audit. | |
 | `verify --data` | Never run. The comparison of chains checks no signature. | `ProofsIT` |
 | Server-sent events | Feeds are checked only in Java. | `FeedsTest`, `HttpClusterTest` |
 | Copying, scans and overload do not slow commits | Stalls and client errors are reported, and fail no run. | `bench` measures them |
@@ -252,11 +252,17 @@ loops, the median page took 179 to 742 ms while fresh reads took 125 to 397 ms, 
 of 1,300. Once the load stopped, a page took 12 ms, and it read 395,760 events before its time ran out. The follower of the
 same feed kept up. Even the run that passed was far behind until the audit, so the rule that a feed's end is fresh was
 hardly tested on that reader. Pagers now alternate pages of 97 and 1,000 events. The limit of 60 s is unchanged. A limit
-that starts again with each event was rejected, since a reader that crawls would pass it.
+that starts again with each event was rejected, since a reader that crawls would pass it. With this change and the next, and
+nothing else, 0.1.0 passed the seed beside 24 busy loops, and the pager kept up with the load.
 
 **Torture's recorder stopped its own readers.** In `moves`, the pager's history has gaps of 34 and 36 s between the end of one
 page and the start of the next, where it does nothing but record the page. By reading, thousands of virtual threads
 queued for the recorder's lock, and each hand-over waited for a busy scheduler. One thread now writes the history from a queue.
+
+These two changes have a price. On 8 cores with no busy loops, 0.1.0 then failed `moves` three times of three: it wrote 1,400 to
+3,100 events in the first 20 s and stayed overloaded, with a third of the CPU in the nodes' compilers. Probably the lock had
+been holding the load back. The scenario's rate was left as it is. That control also corrected a wrong guess, that the
+client's new leases had cost the throughput.
 
 Starvation also costs elections. With 24 busy loops, the terms of the 4,096 shards rose by 13,000 in the 45 s after the load
 began, and then settled. The failures with 56 busy loops, and the one to start, were not traced further.
@@ -275,7 +281,16 @@ The new torture, built with the rest of 0.1.0, on a VM, with `--seed 700000001 -
 | `remove` | 26 lies believed, 34 requests sent to the liar (18 with a key, over HTTPS), 2 feeds ended early, 2 answers from the removed node |
 | `revoke-keys` | 210 lies believed, 136 requests sent to the liar (33 with a key), 2 feeds ended early |
 | `blocked-client-port` | 12 times, a shard took no write in 60 s |
+| `greedy-tenant` | 4 of 6 nodes ran out of heap |
 | The load, in the first of these | 490 regrouped retries refused; 118 positions moved back |
+
+`revoke-cut-off` was not shown to fail on 0.1.0, and should not: `repair-grace` is 20 s there, which in 0.1.0 also
+ended a cut-off node's service.
+
+Against the new client the liar [has had no success](../docs/torture.md#results). But in `moves` on 8 cores, six of seven runs
+ended when the operator's otherwise idle client got no lease in 10 s, against none of three with 0.1.0's client. No node
+refused to confirm; another process measured 0.3 to 2.2 s for a confirmation. By reading, a renewal that takes over 2 s
+arrives after its lease has ended.
 
 ## Can it fail?
 
