@@ -229,9 +229,9 @@ class FileStoreTest {
     void aNewerFormatIsRefused() throws IOException {
         open().close();
         ByteBuffer anchor = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("anchor")));
-        anchor.putInt(8, 2).putInt(124, Checksums.crc(anchor, 0, 124));
+        anchor.putInt(8, 3).putInt(124, Checksums.crc(anchor, 0, 124));
         Files.write(folder.resolve("anchor"), anchor.array());
-        assertRefused("is in format 2", this::open);
+        assertRefused("is in format 3", this::open);
     }
 
     @Test

@@ -162,15 +162,41 @@ class StoredClusterTest {
                 "newer format");
     }
 
+    /** Release 0.1.0 reads both slots of the anchor first, and refuses any format but 1. */
+    @Test
+    void aFolderBecomesFormat2WhenANodeOpensItEvenIfTheFirstTryIsTorn() throws IOException {
+        verify("--data " + data(2));
+        assertEquals(List.of(1, 1), anchorFormats(2));
+
+        Path anchor = data(2).resolve("anchor");
+        byte[] torn = Files.readAllBytes(anchor);
+        torn[torn.length / 2 + 11] = 2;
+        Files.write(anchor, torn);
+        cluster.start(2, 3);
+        assertTrue(anchorFormats(3).contains(2));
+        cluster.stop(2, 3);
+
+        assertEquals(List.of(1, 2), anchorFormats(2));
+        for (int node : new int[]{2, 3}) {
+            assertEquals(2111, verify("--data " + data(node)).path("events").asInt());
+        }
+    }
+
+    private List<Integer> anchorFormats(int node) throws IOException {
+        ByteBuffer slots = ByteBuffer.wrap(Files.readAllBytes(data(node).resolve("anchor")));
+        return List.of(slots.getInt(8), slots.getInt(slots.limit() / 2 + 8));
+    }
+
     @Test
     void aNewerDataFolderIsRefusedAndLeftAsItIs() throws IOException {
         Path anchor = data(2).resolve("anchor");
         ByteBuffer label = ByteBuffer.wrap(Files.readAllBytes(anchor));
-        label.putInt(8, 2).putInt(124, Checksums.crc(label, 0, 124));
+        label.putInt(8, 3).putInt(124, Checksums.crc(label, 0, 124));
         Files.write(anchor, label.array());
 
-        assertWillNotStart(2, NEWER);
-        cluster.refused("verify --data " + data(2), NEWER);
+        String newer = "is in format 3, and this version of Hawser reads format 2";
+        assertWillNotStart(2, newer);
+        cluster.refused("verify --data " + data(2), newer);
         assertEquals(label, ByteBuffer.wrap(Files.readAllBytes(anchor)));
     }
 

@@ -17,15 +17,20 @@ import org.jspecify.annotations.Nullable;
  * @param end in a packed segment, the address after its last group; in the anchor, an address known to be durable
  * @param records how many records a packed segment holds
  */
-record Label(Identity identity, long fileBytes, long end, int records) {
-    static final int FORMAT = 1;
+record Label(Identity identity, long fileBytes, long end, int records, int format) {
+    /** What this release writes. Format 2 only adds kinds of record, so files of format 1 are read as they are. */
+    static final int FORMAT = 2;
     static final int BYTES = 128;
     private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
     private static final int CHECK_AT = BYTES - Integer.BYTES;
 
+    Label(Identity identity, long fileBytes, long end, int records) {
+        this(identity, fileBytes, end, records, FORMAT);
+    }
+
     void writeTo(ByteBuffer block) {
         ByteBuffer out = block.slice(0, BYTES);
-        out.putLong(MAGIC).putInt(FORMAT).put(identity.cluster().toBytes()).putInt(identity.node());
+        out.putLong(MAGIC).putInt(format).put(identity.cluster().toBytes()).putInt(identity.node());
         out.putLong(identity.secret()).putLong(fileBytes).putLong(end).putInt(records);
         out.putInt(CHECK_AT, Checksums.crc(out, 0, CHECK_AT));
     }
@@ -37,10 +42,10 @@ record Label(Identity identity, long fileBytes, long end, int records) {
             return null;
         }
         int format = in.getInt();
-        if (format != FORMAT) {
+        if (format < 1 || format > FORMAT) {
             throw new IOException("the data folder " + disk + " " + Formats.unreadable("" + format, FORMAT));
         }
         Identity identity = new Identity(Hash.read(new WireReader(in)), in.getInt(), in.getLong());
-        return new Label(identity, in.getLong(), in.getLong(), in.getInt());
+        return new Label(identity, in.getLong(), in.getLong(), in.getInt(), format);
     }
 }
