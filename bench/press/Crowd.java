@@ -1,6 +1,7 @@
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.transport.Envelopes;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -67,7 +68,7 @@ final class Crowd {
                         int later = 0;
                         for (WireReader in = new WireReader(frame.nioBuffer()); in.hasMore();) {
                             in.number();
-                            if (Reply.read(in) instanceof Reply.Failure failure) {
+                            if (Envelopes.readReply(in) instanceof Reply.Failure failure) {
                                 (failure.code() == ErrorCode.OVERLOADED ? overloaded : otherwiseRefused).increment();
                                 later++;
                             } else {
@@ -128,7 +129,8 @@ final class Crowd {
         for (int sent = 0; sent < count;) {
             WireWriter out = new WireWriter();
             for (int items = 0; sent < count && items < 512 && out.size() < 256 << 10; items++, sent++) {
-                requests.get().write(out.number(1));
+                Request request = requests.get();
+                Envelopes.writeRequest(1, request, request.key(), out);
             }
             all.writeInt(out.size()).writeBytes(out.array(), 0, out.size());
         }

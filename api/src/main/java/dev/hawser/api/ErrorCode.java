@@ -3,7 +3,7 @@ package dev.hawser.api;
 import java.util.List;
 import java.util.Locale;
 
-/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} may have written anything. */
+/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} may have written anything. Ordinals are on the wire: add at the end. */
 public enum ErrorCode {
     BAD_REQUEST(400), BAD_TOKEN(400), UNAUTHENTICATED(401), FORBIDDEN(403), VERSION_CONFLICT(409), ID_CONFLICT(
             409), TOO_LARGE(413), OVERLOADED(429), UNAVAILABLE(503), BEHIND(503), DISK_FULL(503), OUTCOME_UNKNOWN(504),
@@ -25,6 +25,11 @@ public enum ErrorCode {
     /** Whether asking again can help. */
     public boolean isPassing() {
         return httpStatus >= 500 || this == OVERLOADED;
+    }
+
+    /** What a client that does not know this code takes it for. Every release knows these three. */
+    ErrorCode fallback() {
+        return this == OUTCOME_UNKNOWN ? this : isPassing() ? UNAVAILABLE : BAD_REQUEST;
     }
 
     /** The stable name, such as {@code version_conflict}. */

@@ -6,6 +6,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A node's answer to a {@link Request}. */
 public sealed interface Reply {
@@ -165,11 +166,32 @@ public sealed interface Reply {
 
         @Override
         public void write(WireWriter out) {
-            out.u8(6).u8(code.ordinal()).string(message).number(tryNode).number(version);
+            out.u8(6).u8(code.ordinal()).u8(code.fallback().ordinal()).string(message).number(tryNode).number(version);
+        }
+
+        private static Reply read(WireReader in, UnaryOperator<Failure> unknown) {
+            int code = in.u8();
+            int fallback = in.u8();
+            if (code < ErrorCode.ALL.size()) {
+                WireReader.require(fallback == ErrorCode.ALL.get(code).fallback().ordinal(), "wrong fallback code");
+                return new Failure(ErrorCode.ALL.get(code), in.string(), in.smallNumber(), in.number());
+            }
+            ErrorCode taken = fallback == ErrorCode.BAD_REQUEST.ordinal() || fallback == ErrorCode.UNAVAILABLE.ordinal()
+                    ? ErrorCode.ALL.get(fallback)
+                    : ErrorCode.OUTCOME_UNKNOWN;
+            return unknown.apply(of(taken, in.string() + " (error " + code + ", which is newer than this client)"));
         }
     }
 
+    /** Refuses a kind or an error code that this release does not know. */
     static Reply read(WireReader in) {
+        return read(in, standIn -> {
+            throw new MalformedException(standIn.message());
+        });
+    }
+
+    /** For a kind or an error code of a later release, {@code unknown} is given a failure that is safe to take it for. */
+    static Reply read(WireReader in, UnaryOperator<Failure> unknown) {
         int many = 1 << 20;
         return switch (in.u8()) {
             case 0 -> new Appended(in.number(), in.string(), in.smallNumber());
@@ -181,10 +203,11 @@ public sealed interface Reply {
             case 4 ->
                 new Routes(in.number(), in.list(many, NodeRoute::read), in.list(many, from -> from.numbers(many)));
             case 5 -> new Result(in.bytes());
-            case 6 -> new Failure(in.choice(ErrorCode.ALL), in.string(), in.smallNumber(), in.number());
+            case 6 -> Failure.read(in, unknown);
             case 7 -> new RoutesProof(in.bytes());
             case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
-            default -> throw new MalformedException("unknown reply");
+            default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+                    "the node sent a kind of reply that is newer than this client"));
         };
     }
 }

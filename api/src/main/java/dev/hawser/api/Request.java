@@ -173,6 +173,15 @@ public sealed interface Request {
     }
 
     static Request read(WireReader in) {
+        Request request = readIfKnown(in);
+        if (request == null) {
+            throw new MalformedException("unknown request");
+        }
+        return request;
+    }
+
+    /** Returns null for a kind that this release does not know. */
+    static @Nullable Request readIfKnown(WireReader in) {
         return switch (in.u8()) {
             case 0 -> new Append(in.string(), in.string(), in.string(), in.number() - 1,
                     in.list(Limits.APPEND_EVENTS, Event::read));
@@ -185,7 +194,7 @@ public sealed interface Request {
             case 5 -> new Call(in.string(), in.string(), in.bytes());
             case 6 -> new ProveRoutes(in.number() - 1);
             case 7 -> new Confirm(in.number());
-            default -> throw new MalformedException("unknown request");
+            default -> null;
         };
     }
 }

@@ -34,6 +34,11 @@ public final class WireReader {
         return value;
     }
 
+    /** Decodes a value from the start of {@code bytes}, and ignores the fields that a later release has added after it. */
+    public static <T> T leading(byte[] bytes, Function<WireReader, T> read) {
+        return read.apply(new WireReader(bytes));
+    }
+
     public static void require(boolean condition, String problem) {
         if (!condition) {
             throw new MalformedException(problem);
@@ -95,6 +100,21 @@ public final class WireReader {
     public void skip(int length) {
         need(length);
         buffer.position(buffer.position() + length);
+    }
+
+    /** Reads a four-byte length, and lets nothing past it be read until the result is passed to {@link #endSized}. */
+    public int beginSized() {
+        need(Integer.BYTES);
+        int length = buffer.getInt();
+        require(length >= 0 && length <= buffer.remaining(), "truncated");
+        int outerLimit = buffer.limit();
+        buffer.limit(buffer.position() + length);
+        return outerLimit;
+    }
+
+    /** Passes over what is left of the sized part. */
+    public void endSized(int outerLimit) {
+        buffer.position(buffer.limit()).limit(outerLimit);
     }
 
     public int position() {

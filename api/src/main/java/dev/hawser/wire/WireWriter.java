@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the one encoding used on the wire, on disk and under hashes. Fixed-width numbers are big-endian. */
 public final class WireWriter {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private byte[] buffer;
     private int size;
@@ -92,6 +93,18 @@ public final class WireWriter {
         if (item != null) {
             writeItem.accept(item, this);
         }
+        return this;
+    }
+
+    /** Leaves four bytes for the length of what follows, so that it need not be copied. Pass the result to {@link #endSized}. */
+    public int beginSized() {
+        reserve(Integer.BYTES);
+        size += Integer.BYTES;
+        return size;
+    }
+
+    public WireWriter endSized(int start) {
+        INTS.set(buffer, start - Integer.BYTES, size - start);
         return this;
     }
 

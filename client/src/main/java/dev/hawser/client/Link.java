@@ -6,7 +6,6 @@ import dev.hawser.api.Request;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Refusal;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.util.collection.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -282,9 +281,6 @@ final class Link implements NodeConnection.Listener {
     private static String describe(Throwable failure) {
         if (failure instanceof ClosedChannelException) {
             return "it closed the connection";
-        }
-        if (failure instanceof TooLongFrameException) {
-            return "that is not a Hawser client port; a profile's seeds are the nodes' client addresses, not their HTTPS ones";
         }
         // Netty wraps the system's words in the call's name, its error number and the address again.
         return failure.getMessage() == null

@@ -16,6 +16,7 @@ import dev.hawser.protocol.trust.TenantProof;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Sockets;
 import dev.hawser.transport.Trust;
 import io.netty.channel.EventLoopGroup;
@@ -95,7 +96,7 @@ final class MockCluster implements AutoCloseable {
         void useKey(long rank) {
             tls = authority.issue(Identity.Role.NODE, id, rank)
                     .accepting(new Trust(authority.cluster(), Set.of(Identity.Role.CLIENT),
-                            () -> List.of(authority.root)));
+                            () -> List.of(authority.root)), Protocol.CLIENT);
         }
 
         /** Stops reading and writing with its sockets left open, as a paused process does. */

@@ -1,5 +1,7 @@
 package dev.hawser.node;
 
+import dev.hawser.transport.Protocol;
+import java.net.SocketAddress;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ public final class Alarms {
     private static final long ACTIVE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final int node;
+    private long oldClientLoggedAt = System.nanoTime() - REPEAT_NANOS;
     private final LinkedHashMap<String, Long> loggedAt = new LinkedHashMap<>();
 
     Alarms(int node) {
@@ -41,6 +44,14 @@ public final class Alarms {
         long now = System.nanoTime();
         return loggedAt.entrySet().stream().filter(alarm -> now - alarm.getValue() < ACTIVE_NANOS)
                 .map(Map.Entry::getKey).toList();
+    }
+
+    /** Only logged, so that one tenant's old program does not make the cluster unhealthy. */
+    synchronized void refusedOldClient(SocketAddress from) {
+        if (System.nanoTime() - oldClientLoggedAt >= REPEAT_NANOS) {
+            oldClientLoggedAt = System.nanoTime();
+            log("the client at " + from + " is refused: it " + Protocol.CLIENT.mismatch());
+        }
     }
 
     /** Writes one line to the node's log. */

@@ -1,5 +1,6 @@
 package dev.hawser.transport;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.pools.Footprint;
@@ -39,6 +40,11 @@ public final class ClientPort {
     /** The requests of one read are handled before any other connection's. */
     private static final int READ_BYTES = 64 << 10;
     private static final int STALL_SECONDS = 30;
+    /** The client tries the other nodes, which in the middle of an upgrade may know the request. */
+    private static final Reply UNKNOWN_REQUEST = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
+    private static final Reply.Failure WRONG_VERSION = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            "this client is too old for the cluster, which no longer speaks its protocol; upgrade the client");
 
     /** What one connection's requests are given to. */
     public interface Handler {
@@ -95,6 +101,9 @@ public final class ClientPort {
     public void serve(Sockets.Secured secured) {
         Session session = new Session(secured);
         sessions.add(session);
+        if (!session.versionAgreed) {
+            refused.accept(Refusal.WRONG_VERSION);
+        }
         session.attach(NodeConnection.MAX_REQUEST_FRAME_BYTES);
     }
 
@@ -117,6 +126,7 @@ public final class ClientPort {
     }
 
     private final class Session extends Framed<Answer> {
+        private final boolean versionAgreed;
         private final long shownRank;
         private final Handler handler;
         private final ConnectionBuffers.Tab tab;
@@ -131,6 +141,7 @@ public final class ClientPort {
 
         Session(Sockets.Secured secured) {
             super(secured.channel());
+            versionAgreed = Protocol.CLIENT.isAgreedOn(channel);
             Identity shown = secured.local();
             shownRank = shown == null ? 0 : shown.rank();
             handler = handlers.apply(shown);
@@ -154,7 +165,18 @@ public final class ClientPort {
             int items = 0;
             for (WireReader in = new WireReader(frame); in.hasMore() && isOpen();) {
                 WireReader.require(++items <= BATCH_ITEMS, "too many requests in one frame");
-                admit(in.number(), Request.read(in));
+                long id = in.number();
+                if (!versionAgreed) {
+                    // Where its first request ends is not known, so the rest of the frame goes unanswered.
+                    refuseUnread(id, WRONG_VERSION);
+                    break;
+                }
+                Request request = Envelopes.readRequest(in);
+                if (request == null) {
+                    refuseUnread(id, UNKNOWN_REQUEST);
+                } else {
+                    admit(id, request);
+                }
             }
             if (items > 0) {
                 tab.moved();
@@ -163,6 +185,10 @@ public final class ClientPort {
                 }
             }
             account();
+        }
+
+        private void refuseUnread(long id, Reply refusal) {
+            answer(id, refusal, pools.open(Payer.STRANGERS), UNRESERVED_ANSWER_BYTES);
         }
 
         /** Refusing keeps the connection moving: its pings are still answered, and the client learns at once. */
@@ -237,7 +263,11 @@ public final class ClientPort {
         protected void encode(Answer answer, WireWriter out) {
             encoding.reservations.add(answer.reservation());
             int start = out.size();
-            answer.reply().write(out.number(answer.id()));
+            if (versionAgreed) {
+                Envelopes.writeReply(answer.id(), answer.reply(), out);
+            } else {
+                Envelopes.writeUnversionedRefusal(answer.id(), WRONG_VERSION.message(), out);
+            }
             if (Footprint.isShared(answer.reply())) {
                 unreservedBytes.addAndGet(out.size() - start);
                 encoding.onTab += out.size() - start;

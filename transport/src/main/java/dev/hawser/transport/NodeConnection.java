@@ -13,8 +13,8 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's connection to one node's client port. A frame holds any number of (id, request) pairs one way and (id,
- * reply) pairs the other; an empty frame is a ping, or its answer. Thread-safe.
+ * A client's connection to one node's client port. A frame holds any number of {@link Envelopes}, of requests one way and
+ * of replies the other; an empty frame is a ping, or its answer. Thread-safe.
  */
 public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     /** Above a full batch and the largest append: 1 MiB of data and 1,000 ids and types. */
@@ -62,6 +62,10 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
         };
         CompletableFuture<NodeConnection> result = new CompletableFuture<>();
         CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, screen, secured -> {
+            if (!Protocol.CLIENT.isAgreedOn(secured.channel())) {
+                result.completeExceptionally(new RefusedException(Refusal.WRONG_VERSION, explainMismatch(secured)));
+                return secured.channel().close().channel();
+            }
             NodeConnection connection = new NodeConnection(secured, listener);
             if (result.complete(connection)) {
                 connection.attach(MAX_REPLY_FRAME_BYTES);
@@ -80,6 +84,13 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
             }
         });
         return result;
+    }
+
+    private static String explainMismatch(Sockets.Secured secured) {
+        // Only the HTTPS port asks for no certificate.
+        return secured.local() == null || Protocol.PEER.isAgreedOn(secured.channel())
+                ? "that is not a Hawser client port; a profile's seeds are the nodes' client addresses, not their HTTPS or peer ones"
+                : "it " + Protocol.CLIENT.mismatch() + "; upgrade whichever is older, the node or this client";
     }
 
     public Identity node() {
@@ -103,7 +114,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     @Override
     protected void encode(Outgoing item, WireWriter out) {
-        item.request().write(out.number(item.id()), item.shown());
+        Envelopes.writeRequest(item.id(), item.request(), item.shown(), out);
     }
 
     @Override
@@ -114,7 +125,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     @Override
     protected void received(ByteBuffer frame) {
         for (WireReader in = new WireReader(frame); in.hasMore();) {
-            listener.replied(in.number(), Reply.read(in));
+            listener.replied(in.number(), Envelopes.readReply(in));
         }
     }
 

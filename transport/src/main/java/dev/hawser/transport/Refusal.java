@@ -29,6 +29,8 @@ public enum Refusal {
     WRONG_NODE,
     /** The key is retired, or its node was removed. */
     RETIRED_KEY,
+    /** The two ends have no version of the port's protocol in common. */
+    WRONG_VERSION,
     /** A second live process claims a node's id. */
     TWIN,
     /** A frame is longer than the port allows. */

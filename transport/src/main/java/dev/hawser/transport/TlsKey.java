@@ -15,12 +15,13 @@ public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
     /** For dialling: the other end is named by {@code trust}, not by its host name. */
     public SslContext dialling(Trust trust) {
         return build(SslContextBuilder.forClient().keyManager(key, chain).trustManager(trust)
-                .endpointIdentificationAlgorithm(null));
+                .endpointIdentificationAlgorithm(null).applicationProtocolConfig(Protocol.offer(Protocol.values())));
     }
 
     /** For a port that demands a certificate. */
-    public SslContext accepting(Trust trust) {
-        return build(SslContextBuilder.forServer(key, chain).trustManager(trust).clientAuth(ClientAuth.REQUIRE));
+    public SslContext accepting(Trust trust, Protocol protocol) {
+        return build(SslContextBuilder.forServer(key, chain).trustManager(trust).clientAuth(ClientAuth.REQUIRE)
+                .applicationProtocolConfig(Protocol.offer(protocol)));
     }
 
     /** For a port that asks for no certificate, such as HTTPS. */

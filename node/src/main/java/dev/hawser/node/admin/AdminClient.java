@@ -77,7 +77,7 @@ public final class AdminClient {
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
         HawserClient brief = patientFor(nodes);
         return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApplyAsync(bytes -> {
-            NodeStatus report = WireReader.whole(bytes, NodeStatus::read);
+            NodeStatus report = WireReader.leading(bytes, NodeStatus::read);
             WireReader.require(report.node() == node, "it reports as another node");
             return report;
         }));
@@ -85,7 +85,7 @@ public final class AdminClient {
 
     /** The directory version that each node has. */
     public CompletableFuture<Answers<Long>> versions(Collection<Integer> nodes) {
-        return callEach(nodes, VERSION, bytes -> WireReader.whole(bytes, WireReader::number));
+        return callEach(nodes, VERSION, bytes -> WireReader.leading(bytes, WireReader::number));
     }
 
     /** Runs an operation that takes no input on all the nodes at once. */
@@ -107,13 +107,13 @@ public final class AdminClient {
     /** At one node, or with 0 at any. */
     CompletableFuture<DirectoryView> directoryAt(int node) {
         return (node == 0 ? client : client.withTimeout(PATIENCE)).callAsync(node, DIRECTORY, new byte[0])
-                .thenApply(bytes -> WireReader.whole(bytes, DirectoryView::read));
+                .thenApply(bytes -> WireReader.leading(bytes, DirectoryView::read));
     }
 
     /** At one node, or with 0 at any. */
     public CompletableFuture<DirectoryMark> mark(int node) {
         return client.withTimeout(PATIENCE).callAsync(node, MARK, new byte[0])
-                .thenApply(bytes -> WireReader.whole(bytes, DirectoryMark::read));
+                .thenApply(bytes -> WireReader.leading(bytes, DirectoryMark::read));
     }
 
     public Genesis genesis() {
@@ -127,7 +127,7 @@ public final class AdminClient {
 
     /** Submits a small order with no credential, as a locked-out operator must, and returns its index. */
     public long readmit(byte[] record) {
-        return WireReader.whole(client.withKey("").call(0, READMIT, record), WireReader::number);
+        return WireReader.leading(client.withKey("").call(0, READMIT, record), WireReader::number);
     }
 
     /** Submits an order at each of these nodes, of which only the directory's leader will take it. */
@@ -139,7 +139,7 @@ public final class AdminClient {
     /** What a node's directory shows of an order. It fails if the node has not applied the order after a short wait. */
     public CompletableFuture<Outcome> outcome(int node, Id128 order) {
         return client.withTimeout(PATIENCE).callAsync(node, OUTCOME, order.write(new WireWriter()).toBytes())
-                .thenApply(bytes -> WireReader.whole(bytes, Outcome::read));
+                .thenApply(bytes -> WireReader.leading(bytes, Outcome::read));
     }
 
     /** Writes to a node's log who is about to do what to it. */

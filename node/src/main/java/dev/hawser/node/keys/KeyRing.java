@@ -9,6 +9,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.TlsKey;
@@ -138,7 +139,7 @@ public final class KeyRing {
     private NodeKeys prepare(SecretKeys keys, IssuedKey issued) {
         TlsKey tls = new TlsKey(keys.tls().getPrivate(), Der.chain(issued.certificates()));
         return new NodeKeys(new Signer(cluster, issued.enrolment(), keys.signing()), tls, tls.dialling(trust.peers()),
-                tls.accepting(trust.peers()), tls.accepting(trust.clients()));
+                tls.accepting(trust.peers(), Protocol.PEER), tls.accepting(trust.clients(), Protocol.CLIENT));
     }
 
     private SettingsFile read(String name) throws IOException {

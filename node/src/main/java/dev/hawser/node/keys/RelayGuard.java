@@ -2,6 +2,7 @@ package dev.hawser.node.keys;
 
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
+import dev.hawser.transport.Envelopes;
 import dev.hawser.transport.Framed;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.Sockets;
@@ -77,7 +78,7 @@ public final class RelayGuard {
 
         @Override
         protected void encode(Reply proof, WireWriter out) {
-            proof.write(out.number(NOTICE_ID));
+            Envelopes.writeReply(NOTICE_ID, proof, out);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.hawser.node.links;
 
 import dev.hawser.node.keys.KeyRing;
+import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
 import dev.hawser.wire.WireReader;
 import io.netty.channel.EventLoop;
@@ -44,7 +45,7 @@ final class Greeter {
             host.refused(Refusal.RETIRED_KEY);
             link.close();
         }
-        if (watch.retired(link) || !link.isOpen()) {
+        if (watch.retired(link) || !link.isOpen() || refuseVersion(link, lane)) {
             state.dialEnded(false, System.nanoTime());
             return;
         }
@@ -56,6 +57,9 @@ final class Greeter {
 
     void greeted(Link link, Hello hello) {
         links.control(() -> {
+            if (refuseVersion(link, hello.lane())) {
+                return;
+            }
             if (!hello.refusal().isEmpty()) {
                 // The refusal of a key that has since been replaced is no news.
                 if (link.ownRank == keys.current().rank()) {
@@ -69,6 +73,17 @@ final class Greeter {
                 link.moveTo(target, () -> links.control(() -> install(link, hello)));
             }
         });
+    }
+
+    private boolean refuseVersion(Link link, Lane lane) {
+        if (!link.versionAgreed) {
+            host.refused(Refusal.WRONG_VERSION);
+            host.alarm("node " + link.peer.node() + " is refused: it " + Protocol.PEER.mismatch()
+                    + "; upgrade whichever node is older");
+            link.send(new Hello(lane, settings.boot(), 0, Hello.UPGRADE)::write);
+            link.loop().execute(link::close);
+        }
+        return !link.versionAgreed;
     }
 
     private boolean refuse(Link link, Hello hello) {

@@ -5,13 +5,16 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /**
- * The first frame each way on a peer connection. The dialler speaks first, and waits for the answer.
+ * The first frame each way on a peer connection. The dialler speaks first, and waits for the answer. Its first
+ * fields are the same in every release, so that a refusal is always understood; later ones are ignored.
  *
  * @param boot tells a restarted process, or a second one, from the one already linked
  * @param serial chosen by the dialler above all that it has seen; of two connections, the higher stays
  * @param refusal the code of the answering node's {@link Refusal}, or empty
  */
 public record Hello(Lane lane, long boot, long serial, String refusal) {
+    /** A refusal for a node with no protocol in common. Release 0.1.0 prints it, if it has at most 32 letters. */
+    static final String UPGRADE = "upgrade_the_older_hawser_release";
     private static final int VERSION = 1;
 
     public void write(WireWriter out) {

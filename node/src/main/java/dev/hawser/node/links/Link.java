@@ -3,6 +3,7 @@ package dev.hawser.node.links;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.message.Frame;
 import dev.hawser.transport.Framed;
+import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
@@ -32,6 +33,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     final Peer peer;
     final List<X509Certificate> chain;
     final boolean dialled;
+    final boolean versionAgreed;
     /** The rank of the key that this node showed. */
     final long ownRank;
     /** Frames count only once the peer's key has been found in force. */
@@ -58,6 +60,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
         this.peer = new Peer(secured.remote().node(), secured.remote().rank());
         this.chain = secured.chain();
         this.dialled = dialled;
+        this.versionAgreed = Protocol.PEER.isAgreedOn(channel);
         this.ownRank = Objects.requireNonNull(secured.local()).rank();
         this.roomBytes = roomBytes;
     }

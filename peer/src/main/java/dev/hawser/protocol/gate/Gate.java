@@ -68,7 +68,7 @@ public final class Gate {
         }
         Frame frame;
         try {
-            frame = Frame.read(new WireReader(bytes));
+            frame = Frame.read(new WireReader(bytes), () -> rejections.count(from.node(), Rejection.UNKNOWN_MESSAGE));
         } catch (MalformedException e) {
             return refuse(from, Rejection.MALFORMED);
         }

@@ -35,13 +35,15 @@ public enum Rejection {
     /** A chain that contradicts entries which it has no right to replace. */
     CONFLICT,
     /** A second entry for one term and index, or anything more from the key that signed it. */
-    EQUIVOCATION;
+    EQUIVOCATION,
+    /** A kind of message from a later release. The rest of its frame is still read. */
+    UNKNOWN_MESSAGE;
 
-    /** Whether honest nodes cause it too, whenever messages cross an election, a move or a change of authority. */
+    /** Whether honest nodes cause it too, whenever messages cross an election, a move, an upgrade or a change of authority. */
     public boolean isRoutine() {
         return switch (this) {
             case STALE_TERM, UNPROVEN_TERM, BROKEN_CHAIN, CONFLICT, MISROUTED, NOT_MEMBER, UNORDERED_ROSTER,
-                    UNKNOWN_AUTHORITY ->
+                    UNKNOWN_AUTHORITY, UNKNOWN_MESSAGE ->
                 true;
             default -> false;
         };

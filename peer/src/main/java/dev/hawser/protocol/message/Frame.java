@@ -32,14 +32,16 @@ import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One network write to one peer: the messages of all shards that the two share. */
 public record Frame(Hash cluster, List<Message> messages) {
     /** Above the largest catch-up message, which holds a shard's whole window of uncommitted entries. */
     public static final int MAX_BYTES = 16 << 20;
     public static final int MAX_MESSAGES = 1 << 14;
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     public void write(WireWriter out) {
         begin(cluster, out).list(messages, Frame::write);
@@ -49,16 +51,43 @@ public record Frame(Hash cluster, List<Message> messages) {
         return cluster.write(out.u8(FORMAT));
     }
 
+    /** Refuses a frame that holds a kind of message which this release does not know. */
     public static Frame read(WireReader in) {
+        return read(in, () -> {
+            throw new MalformedException("unknown message");
+        });
+    }
+
+    /** Leaves out each message of a kind that this release does not know, and runs {@code unknown} for it. */
+    public static Frame read(WireReader in, Runnable unknown) {
         WireReader.require(in.u8() == FORMAT, "unknown frame format");
         Hash cluster = Hash.read(in);
         FrameEntries entries = new FrameEntries(cluster);
-        Frame frame = new Frame(cluster, in.list(MAX_MESSAGES, from -> read(from, entries)));
+        int count = in.smallNumber();
+        WireReader.require(count <= MAX_MESSAGES, "list too long");
+        List<Message> messages = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            int outer = in.beginSized();
+            Message message = read(in, entries);
+            if (message == null) {
+                unknown.run();
+            } else {
+                WireReader.require(!in.hasMore(), "trailing bytes");
+                messages.add(message);
+            }
+            in.endSized(outer);
+        }
         WireReader.require(!in.hasMore(), "trailing bytes");
-        return frame;
+        return new Frame(cluster, messages);
     }
 
     static void write(Message message, WireWriter out) {
+        int start = out.beginSized();
+        writeBody(message, out);
+        out.endSized(start);
+    }
+
+    private static void writeBody(Message message, WireWriter out) {
         switch (message) {
             case Ack m -> m.voice().write(m.synced().write(start(0, m, out).number(m.term())))
                     .number(m.resendAfter() + 1).bool(m.wantsProof()).number(m.echo());
@@ -86,7 +115,7 @@ public record Frame(Hash cluster, List<Message> messages) {
         return Shards.write(message.shard(), out.u8(type));
     }
 
-    private static Message read(WireReader in, FrameEntries entries) {
+    private static @Nullable Message read(WireReader in, FrameEntries entries) {
         return switch (in.u8()) {
             case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
                     in.bool(), in.number());
@@ -106,7 +135,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));
             case 15 -> new Report(in.u8(), in.bool(), in.bytes());
-            default -> throw new MalformedException("unknown message");
+            default -> null;
         };
     }
 }

@@ -7,6 +7,7 @@ import dev.hawser.cli.torture.history.Line;
 import dev.hawser.cli.torture.history.Recorder;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.Envelopes;
 import dev.hawser.transport.Framed;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Sockets;
@@ -15,6 +16,7 @@ import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -113,13 +115,14 @@ final class LyingClientPort implements AutoCloseable {
             }
             for (WireReader in = new WireReader(frame); in.hasMore();) {
                 long id = in.number();
-                answer(Request.read(in)).thenAccept(reply -> enqueue(new Answer(id, reply)));
+                answer(Objects.requireNonNull(Envelopes.readRequest(in)))
+                        .thenAccept(reply -> enqueue(new Answer(id, reply)));
             }
         }
 
         @Override
         protected void encode(Answer answer, WireWriter out) {
-            answer.reply().write(out.number(answer.id()));
+            Envelopes.writeReply(answer.id(), answer.reply(), out);
         }
 
         @Override
