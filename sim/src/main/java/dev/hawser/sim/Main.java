@@ -40,6 +40,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--hostile", description = "Make one member lie in every field of every message.")
     private boolean hostile;
 
+    @Option(names = "--clients", description = "Run real clients in every seed, and not only in each tenth.")
+    private boolean clients;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -80,7 +83,7 @@ public final class Main implements Callable<Integer> {
 
     private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
         if (!hostile) {
-            return Simulation.run(seed, tracer);
+            return clients ? Simulation.runWithClients(seed, tracer) : Simulation.run(seed, tracer);
         }
         Liar.Tally tally = new Liar.Tally();
         Simulation.Result result = Simulation.runHostile(seed, tracer, tally);

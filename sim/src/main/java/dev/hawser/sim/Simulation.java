@@ -9,6 +9,8 @@ import dev.hawser.sim.act.Operator;
 import dev.hawser.sim.act.Recovery;
 import dev.hawser.sim.check.Check;
 import dev.hawser.sim.check.NoFalseAlarms;
+import dev.hawser.sim.client.Conspiracy;
+import dev.hawser.sim.client.Workload;
 import dev.hawser.sim.hostile.Liar;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;
@@ -44,16 +46,51 @@ public final class Simulation {
             Fault.PARTIAL_PARTITION, Fault.MESSAGE_LOSS, Fault.DIRECTORY_DELAY, Fault.VOUCH, Fault.MOVE,
             Fault.MOVE_DIRECTORY, Fault.ROTATE_KEYS, Fault.ROTATE_AUTHORITY);
 
+    /** None of these changes the size of a shard or loses a disk, so the liars stay a minority. */
+    private static final List<Fault> WITH_A_CONSPIRACY = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE,
+            Fault.ISOLATE, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.DIRECTORY_DELAY, Fault.ROTATE_KEYS,
+            Fault.ROTATE_AUTHORITY, Fault.ADD_TENANT);
+    /** One seed in so many has real clients, which take longer: they must outlive their leases. */
+    private static final int CLIENT_SHARE = 10;
+
     private Simulation() {}
 
     public static Result run(long seed, @Nullable Consumer<String> tracer) {
+        if (seed % CLIENT_SHARE == 0) {
+            return runWithClients(seed, tracer);
+        }
         Dice dice = new Dice(seed);
         World world = new World(dice, Shape.draw(dice), tracer);
-        // Each seed uses only some kinds of fault, so that each kind is dense in some runs.
-        List<Fault> faults = dice.shuffled(List.of(Fault.values()))
-                .subList(0, dice.among(3, 5, 8, 12, Fault.values().length));
+        List<Fault> faults = anyFaults(dice);
         world.watch(new NoFalseAlarms(world));
-        return judge(seed, world, () -> play(world, faults, () -> {}));
+        return judge(seed, world, () -> play(world, new Operator(world), faults, 3 * SECOND, () -> {}));
+    }
+
+    /** The same, with real clients as well. Two times in three, nodes lie to them. */
+    public static Result runWithClients(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        boolean lying = !dice.oneIn(3);
+        int replicas = dice.among(3, 5);
+        World world = new World(dice, lying
+                ? Shape.plain(replicas + Conspiracy.size(replicas) + dice.nextInt(2), replicas, dice.among(1, 2, 3))
+                : Shape.draw(dice), tracer);
+        List<Fault> faults = lying ? dice.shuffled(WITH_A_CONSPIRACY).subList(0, dice.among(1, 2, 5)) : anyFaults(dice);
+        world.watch(new NoFalseAlarms(world));
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Workload workload = new Workload(world, operator);
+            if (lying) {
+                new Conspiracy(world, operator, workload).start();
+            }
+            workload.start();
+            play(world, operator, faults, 10 * SECOND, workload::stop);
+            workload.requireService();
+        });
+    }
+
+    /** Each seed uses only some kinds of fault, so that each kind is dense in some runs. */
+    private static List<Fault> anyFaults(Dice dice) {
+        return dice.shuffled(List.of(Fault.values())).subList(0, dice.among(3, 5, 8, 12, Fault.values().length));
     }
 
     /** The same, with a member that lies. No disk is lost: a liar is already one member that cannot be counted on. */
@@ -62,7 +99,7 @@ public final class Simulation {
         int replicas = dice.among(3, 5);
         World world = new World(dice, Shape.plain(replicas + dice.nextInt(3), replicas, dice.among(1, 2)), tracer);
         Liar liar = new Liar(world, tally);
-        return judge(seed, world, () -> play(world, WITH_A_LIAR, liar::stop));
+        return judge(seed, world, () -> play(world, new Operator(world), WITH_A_LIAR, 3 * SECOND, liar::stop));
     }
 
     /** Plays a script under all the checks. */
@@ -81,9 +118,8 @@ public final class Simulation {
     }
 
     /** Runs load and faults, calls {@code faultsEnd}, and requires recovery. */
-    private static void play(World world, List<Fault> faults, Runnable faultsEnd) {
+    private static void play(World world, Operator operator, List<Fault> faults, long shortest, Runnable faultsEnd) {
         Dice dice = world.dice;
-        Operator operator = new Operator(world);
         Clients clients = new Clients(world, operator);
         Nemesis nemesis = new Nemesis(world, operator, clients, faults);
         world.trace(() -> world.shape + " " + faults);
@@ -95,7 +131,7 @@ public final class Simulation {
             world.scheduler.runUntil(operator::isIdle, 5 * SECOND);
         }
 
-        long duration = dice.nextLong(3 * SECOND, 12 * SECOND);
+        long duration = dice.nextLong(shortest, 12 * SECOND);
         clients.start(duration / dice.among(20, 40, 80));
         nemesis.start(duration / dice.among(5, 10, 20, 30));
         world.scheduler.run(duration);

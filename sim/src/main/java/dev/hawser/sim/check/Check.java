@@ -1,6 +1,5 @@
 package dev.hawser.sim.check;
 
-import dev.hawser.api.Request;
 import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.Roster;
@@ -29,7 +28,8 @@ public abstract class Check implements Watcher {
     public static void installAll(World world) {
         List.of(new OneOrder(world), new Durable(world), new OnlyProvenEntries(world), new ReadYourWrites(world),
                 new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new OldDisks(world),
-                new RetiredKeys(world), new OneLeader(world), new Answered(world), new Landmarks(world))
+                new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
+ new Landmarks(world))
                 .forEach(world::watch);
     }
 
@@ -46,21 +46,6 @@ public abstract class Check implements Watcher {
     /** A tenant that a node has served, and which must therefore exist. */
     final Tenant tenant(String tenant) {
         return Objects.requireNonNull(history.directory().tenant(tenant), tenant);
-    }
-
-    /** The shard that a request is for, or null if it names none. */
-    final @Nullable Integer shardOf(Request request) {
-        return switch (request) {
-            case Request.Append append -> shardOf(append.tenant(), append.stream());
-            case Request.Read read -> shardOf(read.tenant(), read.stream());
-            case Request.Feed feed -> feed.shard();
-            default -> null;
-        };
-    }
-
-    private @Nullable Integer shardOf(String name, String stream) {
-        Tenant tenant = history.directory().tenant(name);
-        return tenant == null ? null : tenant.shards().shardOf(stream);
     }
 
     /** The committed entry that a token names, or null if it names none. */

@@ -73,7 +73,7 @@ final class MinorityRefuses extends Check {
 
     /** Whether nothing that the node sent during the call could reach a majority, directly or not. */
     private boolean isCutOff(Call call) {
-        Integer shard = shardOf(call.request);
+        Integer shard = history.shardOf(call.request);
         if (shard == null || world.network.changedAt() >= call.startedAt) {
             return false;
         }

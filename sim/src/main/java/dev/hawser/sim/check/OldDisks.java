@@ -58,7 +58,7 @@ final class OldDisks extends Check {
 
     @Override
     public void answered(Call call, Reply reply) {
-        Integer shard = shardOf(call.request);
+        Integer shard = history.shardOf(call.request);
         if (shard != null && !(reply instanceof Reply.Failure) && call.boot.engine().replica(shard) != null) {
             requireCaughtUp(call.boot, shard, "answers for");
         }

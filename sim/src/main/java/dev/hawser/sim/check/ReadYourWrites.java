@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Invocation;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
@@ -36,7 +37,16 @@ final class ReadYourWrites extends Check {
         }
     }
 
-    private void checkPage(Call call, Request.Read read, Reply.Page page) {
+    @Override
+    public void returned(Invocation call, Reply reply) {
+        if (call.request instanceof Request.Read read && !(reply instanceof Reply.Failure)) {
+            checkPage(call, read, (Reply.Page) reply);
+        } else if (call.request instanceof Request.Feed feed && !(reply instanceof Reply.Failure)) {
+            checkFeed(call, feed, (Reply.FeedPage) reply);
+        }
+    }
+
+    private void checkPage(Invocation call, Request.Read read, Reply.Page page) {
         int shard = tenant(read.tenant()).shards().shardOf(read.stream());
         Token token = read.token() == null
                 ? null
@@ -65,7 +75,7 @@ final class ReadYourWrites extends Check {
                 .sum() >= Limits.PAGE_BYTES;
     }
 
-    private void checkFeed(Call call, Request.Feed feed, Reply.FeedPage page) {
+    private void checkFeed(Invocation call, Request.Feed feed, Reply.FeedPage page) {
         List<History.Fact> log = history.log(feed.shard());
         require(holds(feed.shard(), feed.seen(), log.size()), () -> call + " resumes a cursor of another history");
         for (Anchor anchor : page.anchors()) {

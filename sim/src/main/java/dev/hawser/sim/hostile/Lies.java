@@ -9,6 +9,7 @@ import dev.hawser.sim.world.Dice;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -167,6 +168,8 @@ public final class Lies {
         copy[at] = changed;
         try {
             return anatomy.constructor.newInstance(copy);
+        } catch (InvocationTargetException refused) {
+            throw new IllegalArgumentException(refused);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

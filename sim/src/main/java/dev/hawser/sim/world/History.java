@@ -2,9 +2,11 @@ package dev.hawser.sim.world;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 
+import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Genesis;
+import dev.hawser.directory.Tenant;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -92,6 +94,21 @@ public final class History {
     /** The stream's version once its shard was committed through {@code index}. */
     public long version(String tenant, String stream, long index) {
         return stream(tenant, stream).stream().filter(event -> event.index() <= index).count();
+    }
+
+    /** The shard that a request is for, or null if it names none. */
+    public @Nullable Integer shardOf(Request request) {
+        return switch (request) {
+            case Request.Append append -> shardOf(append.tenant(), append.stream());
+            case Request.Read read -> shardOf(read.tenant(), read.stream());
+            case Request.Feed feed -> feed.shard();
+            default -> null;
+        };
+    }
+
+    private @Nullable Integer shardOf(String name, String stream) {
+        Tenant tenant = directory.tenant(name);
+        return tenant == null ? null : tenant.shards().shardOf(stream);
     }
 
     public @Nullable Fact fact(Hash hash) {

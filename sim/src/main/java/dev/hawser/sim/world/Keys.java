@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The cluster's authorities, and every key that they have enrolled. */
 public final class Keys {
@@ -41,15 +42,20 @@ public final class Keys {
                 AuthorityKey.first(authorities.getFirst().publicKey(), new byte[0]), admin.hash());
     }
 
-    /** Simulated clients show the key itself, as HTTPS callers do, so its public half is never used. */
     public static BearerKey credential(Dice dice) {
         byte[] secret = ByteBuffer.allocate(Key.SECRET_BYTES).putLong(dice.nextLong()).putLong(dice.nextLong())
                 .putLong(dice.nextLong()).array();
-        return new BearerKey(Key.signing(secret, new byte[Key.PUBLIC_BYTES]));
+        byte[] publicKey = new byte[Key.PUBLIC_BYTES];
+        Ed25519.generatePublicKey(Key.seed(secret), 0, publicKey, 0);
+        return new BearerKey(Key.signing(secret, publicKey));
     }
 
     public static NodeSpec spec(int node) {
         return new NodeSpec(node, "zone" + node, "n" + node + ":1", "n" + node + ":2", "n" + node + ":3");
+    }
+
+    public static String clientAddress(int node) {
+        return spec(node).client();
     }
 
     public Genesis genesis() {

@@ -1,9 +1,11 @@
 package dev.hawser.sim.world;
 
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.protocol.gate.Peer;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.message.Message;
+import dev.hawser.transport.Identity;
 
 /** Sees what happens in a simulation, as it happens. */
 public interface Watcher {
@@ -36,6 +38,15 @@ public interface Watcher {
     default void asked(Call call) {}
 
     default void answered(Call call, Reply reply) {}
+
+    /** A program has given a request to a real client. */
+    default void invoked(Invocation call) {}
+
+    /** A real client has told its caller the outcome. */
+    default void returned(Invocation call, Reply reply) {}
+
+    /** A real client has sent a request, as it is on the wire, to the holder of a certificate. */
+    default void disclosed(Identity node, Request request) {}
 
     default void reached(Landmark landmark, Boot boot) {}
 

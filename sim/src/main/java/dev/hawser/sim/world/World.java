@@ -118,6 +118,12 @@ public final class World {
         tell(watcher -> watcher.reached(landmark, boot));
     }
 
+    /** For a landmark that is not in any node. */
+    public void reach(Landmark landmark) {
+        landmarks[landmark.ordinal()]++;
+        trace(() -> "reached " + landmark);
+    }
+
     public long timesReached(Landmark landmark) {
         return landmarks[landmark.ordinal()];
     }
@@ -128,7 +134,7 @@ public final class World {
         }
     }
 
-    void fingerprint(byte[] frame) {
+    public void fingerprint(byte[] frame) {
         frames.update(frame);
     }
 
