@@ -36,8 +36,8 @@ final class Call {
     int hops;
     /** How often it has waited in vain for a lease. */
     int leaseTries;
-    /** For a lookup, the node that refused it first, or 0. */
-    int refusedBy;
+    /** For a lookup, the nodes that have refused it. */
+    List<Integer> refusedBy = List.of();
     /** For a lookup, the head under which it asks for a proof. */
     @Nullable
     DirectoryHead head;

@@ -50,6 +50,7 @@ final class Leases {
         Map<Integer, Long> keyFloors = Map.of();
         Map<Integer, Long> generationFloors = Map.of();
         long askedAt;
+        long askedAtMillis;
         long askAgainAt;
         boolean asking;
         /** Whether this is the first time that it is asked since the client was idle. */
@@ -61,6 +62,11 @@ final class Leases {
             confirmedNanos = now - LEASE_NANOS;
             askedAt = confirmedNanos;
             askAgainAt = now;
+        }
+
+        /** A question from before the client slept does not count: the node is about to be asked again. */
+        boolean isAwaited(long nanos, long millis) {
+            return awaited || nanos - askedAt >= LEASE_NANOS || millis - askedAtMillis >= Lease.MILLIS;
         }
 
         boolean isFresh(long nanos, long millis) {
@@ -103,26 +109,29 @@ final class Leases {
      * Judges a node by a shard's members. The directory's members are also taken as witnesses for a node that they do not
      * seat, for requests that concern no shard.
      *
-     * @param toSend whether to wait, after an idle spell, for the members that are still to answer. A majority of the
+     * @param hearAll whether to wait, after an idle spell, for the members that are still to answer. A majority of the
      *     members that the client last knew may all have been retired since, and one honest member can prove that.
      */
-    Verdict judge(int shard, Identity node, boolean toSend) {
+    Verdict judge(int shard, Identity node, boolean hearAll) {
         if (node.rank() < topology.keyFloor(node.node())) {
             return Verdict.RETIRED_KEY;
+        }
+        if (fetcher.isInDoubt()) {
+            return Verdict.PENDING;
         }
         ClusterMap.Seating seating = topology.map().seating(shard);
         Verdict best = Verdict.UNSEATED;
         for (int i = 0; i < seating.generations().size() && best != Verdict.HELD; i++) {
             List<Integer> voters = seating.generations().get(i);
             if (shard == Shards.DIRECTORY ? topology.isMember(node.node()) : voters.contains(node.node())) {
-                Verdict verdict = count(voters, Shards.ordinal(shard), seating.settled() + i, node, toSend);
+                Verdict verdict = count(voters, Shards.ordinal(shard), seating.settled() + i, node, hearAll);
                 best = best == Verdict.PENDING && verdict != Verdict.HELD ? best : verdict;
             }
         }
         return best;
     }
 
-    private Verdict count(List<Integer> voters, int ordinal, int generation, Identity node, boolean toSend) {
+    private Verdict count(List<Integer> voters, int ordinal, int generation, Identity node, boolean hearAll) {
         long nanos = lane.now();
         long millis = lane.io.wallMillis();
         int confirming = 0;
@@ -132,7 +141,7 @@ final class Leases {
         boolean awaited = false;
         for (int i = 0; i < voters.size(); i++) {
             Witness witness = witness(voters.get(i), nanos);
-            awaited |= witness.awaited && topology.isHealthy(voters.get(i));
+            awaited |= witness.isAwaited(nanos, millis) && topology.isHealthy(voters.get(i));
             if (!witness.isFresh(nanos, millis)) {
                 continue;
             }
@@ -147,12 +156,20 @@ final class Leases {
         }
         int majority = Shards.majority(voters.size());
         if (confirming >= majority) {
-            return toSend && awaited && established < majority ? Verdict.PENDING : Verdict.HELD;
+            return hearAll && awaited && established < majority ? Verdict.PENDING : Verdict.HELD;
         }
         if (voters.size() - againstKey - againstSeat >= majority) {
             return Verdict.PENDING;
         }
         return againstKey > againstSeat ? Verdict.RETIRED_KEY : Verdict.UNSEATED;
+    }
+
+    /** Whether the client has been hearing from nodes for so long that an honest one would have told it of any change. */
+    boolean isInTouch() {
+        long nanos = lane.now();
+        long millis = lane.io.wallMillis();
+        return witnesses.values().stream()
+                .anyMatch(witness -> witness.isFresh(nanos, millis) && nanos - witness.since >= HEARING_NANOS);
     }
 
     private static boolean isBelow(Map<Integer, Long> floors, int subject, long value) {
@@ -167,6 +184,10 @@ final class Leases {
 
     /** Why a shard's verdict is pending. A node's own explanation says more than a failed connection. */
     Reply.Failure setback(int shard) {
+        Reply.Failure dispute = fetcher.dispute();
+        if (dispute != null) {
+            return dispute;
+        }
         List<Integer> voters = topology.map().seating(shard).generations().get(0);
         String cause = voters.stream().sorted(Comparator.comparing(node -> !topology.isHealthy(node)))
                 .map(node -> witness(node, lane.now()).refusal).filter(Objects::nonNull).findFirst()
@@ -193,6 +214,7 @@ final class Leases {
         witness.awaited = nanos - witness.askedAt >= LEASE_NANOS
                 || (witness.refusal == null && !witness.isFresh(nanos, millis));
         witness.askedAt = nanos;
+        witness.askedAtMillis = millis;
         Runnable ended = () -> {
             witness.asking = false;
             witness.awaited = false;

@@ -3,11 +3,13 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.transport.Identity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Decides, after each thing that happens to a call, whether it ends, moves on at once or waits. */
 final class Router implements Link.Observer {
@@ -32,10 +34,14 @@ final class Router implements Link.Observer {
         topology = new Topology(shared, lane.io, this);
         retries = new Retries(lane.io, this::dispatch, lane::wakeSoon);
         hedges = new Hedges(this::overdue, lane::wakeSoon);
-        fetcher = new RoutesFetcher(lane, shared, topology, this::dispatch);
+        fetcher = new RoutesFetcher(lane, shared, topology, this::dispatch, this::isInTouch);
         lookups = new Lookups(lane, shared.locations(), topology, this::dispatch);
         leaseQueue = new LeaseQueue(lane, topology, fetcher);
         leases = leaseQueue.leases();
+    }
+
+    private boolean isInTouch() {
+        return leases.isInTouch();
     }
 
     void tick(int millis) {
@@ -177,7 +183,7 @@ final class Router implements Link.Observer {
     public void replied(Link link, Identity node, Call call, Reply reply) {
         if (call.needsLease) {
             int witnesses = witnessesFor(call, node);
-            Leases.Verdict verdict = leases.judge(witnesses, node, false);
+            Leases.Verdict verdict = leases.judge(witnesses, node, true);
             if (verdict == Leases.Verdict.PENDING) {
                 // Retirement is for good, so a node that is confirmed later was also a member when it answered.
                 leaseQueue.hold(witnesses, node, call, () -> replied(link, node, call, reply));
@@ -206,7 +212,11 @@ final class Router implements Link.Observer {
         }
         if (call.request instanceof Request.Routes && !call.probe) {
             fetcher.take(link, reply);
-            answer(call, topology.proven().routes);
+            if (fetcher.isInDoubt()) {
+                retries.pause(call);
+            } else {
+                answer(call, topology.proven().routes);
+            }
         } else {
             answer(call, reply);
         }
@@ -235,7 +245,7 @@ final class Router implements Link.Observer {
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, UNAVAILABLE, BEHIND -> true;
             case OUTCOME_UNKNOWN -> call.repeatable();
-            default -> needsSecondOpinion(link, call);
+            default -> needsAnotherOpinion(link, call);
         };
         if (!worthRetrying || call.pinned != 0 || call.probe) {
             answer(call, failure);
@@ -259,13 +269,14 @@ final class Router implements Link.Observer {
         moveOn(call, link.node(), hint);
     }
 
-    /** A lookup goes to any node, and one outside the tenant's shards must not be able to turn the tenant away. */
-    private boolean needsSecondOpinion(Link link, Call call) {
-        if (!(call.request instanceof Request.Locate) || topology.candidates(call).size() < 2) {
+    /** A lookup goes to any node, so its refusal stands only if more nodes give one than the directory can bear to lie. */
+    private boolean needsAnotherOpinion(Link link, Call call) {
+        if (!(call.request instanceof Request.Locate)) {
             return false;
         }
-        call.refusedBy = call.refusedBy == 0 ? link.node() : call.refusedBy;
-        return call.refusedBy == link.node();
+        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(link.node())).distinct().toList();
+        int enough = Math.max(2, Shards.majority(topology.directoryMembers().size()));
+        return call.refusedBy.size() < Math.min(enough, topology.candidates(call).size());
     }
 
     private void moveOn(Call call, int from, int hint) {

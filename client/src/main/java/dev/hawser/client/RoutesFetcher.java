@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.crypto.Hash;
@@ -8,14 +9,19 @@ import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks nodes for proofs of the routes: all the seeds at first, and later whichever node may know better. */
+/**
+ * Asks nodes for proofs of the routes: all the seeds at first, and later whichever node may know better. A client that has
+ * been idle takes new routes only from a survey too, since the keys that it would check them by may all be retired.
+ */
 final class RoutesFetcher {
     /** While the client is in use, so that it hears of a move even from members that have all since been retired. */
     private static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -23,27 +29,37 @@ final class RoutesFetcher {
     private static final long WHEN_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** How long a seed that answers only pings can keep a new client from using the others' proofs. */
     private static final long SURVEY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Long enough for a client that goes on working to be in touch by its leases. */
+    private static final long SURVEY_HOLDS_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS / 2);
     private static final int MAX_FETCHES = 8;
 
     private final Lane lane;
     private final Shared shared;
     private final Topology topology;
     private final Consumer<Call> dispatch;
-    private final Set<Link> fetching = new LinkedHashSet<>();
+    private final BooleanSupplier inTouch;
+    /** The nodes that are being asked, and what waits for each one's answer. */
+    private final Map<Link, List<Runnable>> fetching = new LinkedHashMap<>();
     private List<Call> waiting = new ArrayList<>();
     private @Nullable SeedSurvey survey;
     private long firstProofAt;
     private boolean surveyed;
+    private long surveyedAt;
+    private long surveyedAtMillis;
+    /** Set while the last survey's proofs contradict each other. */
+    private Reply.@Nullable Failure dispute;
     private Reply.@Nullable Failure setback;
     private long fetchedAt;
     private long hintsAskedAt;
 
-    RoutesFetcher(Lane lane, Shared shared, Topology topology, Consumer<Call> dispatch) {
+    RoutesFetcher(Lane lane, Shared shared, Topology topology, Consumer<Call> dispatch, BooleanSupplier inTouch) {
+        this.inTouch = inTouch;
         this.lane = lane;
         this.shared = shared;
         this.topology = topology;
         this.dispatch = dispatch;
         fetchedAt = lane.now();
+        surveyedAt = fetchedAt - SURVEY_HOLDS_NANOS;
         hintsAskedAt = fetchedAt - WHEN_STUCK_NANOS;
     }
 
@@ -70,45 +86,55 @@ final class RoutesFetcher {
     void tick() {
         if (survey != null) {
             reviewSurvey();
-        } else if (!waiting.isEmpty()) {
+        } else if (!waiting.isEmpty() || (dispute != null && lane.now() - surveyedAt >= WHEN_STUCK_NANOS)) {
             startSurvey();
         }
     }
 
-    private void startSurvey() {
-        SeedSurvey started = new SeedSurvey(Hash.parse(shared.cluster()), shared.retirements());
-        List<Link> seeds = topology.seeds();
-        fetching.addAll(seeds);
+    /** Whether the routes in hand are known to be old, and what replaces them is still to be settled. */
+    boolean isInDoubt() {
+        return survey != null || dispute != null;
+    }
+
+    Reply.@Nullable Failure dispute() {
+        return dispute;
+    }
+
+    private SeedSurvey startSurvey() {
+        ProvenRoutes held = topology.isProven() ? topology.proven() : null;
+        SeedSurvey started = new SeedSurvey(Hash.parse(shared.cluster()), shared.retirements(), held);
+        Request question = new Request.ProveRoutes(held == null ? Request.ProveRoutes.NOTHING : held.map.version());
         survey = started;
-        for (Link seed : seeds) {
-            lane.probe(seed, new Request.ProveRoutes(Request.ProveRoutes.NOTHING), reply -> {
-                fetching.remove(seed);
-                if (!started.equals(survey)) {
-                    take(seed, reply);
-                    return;
-                }
-                firstProofAt = started.hasProof() ? firstProofAt : lane.now();
-                check(seed, reply, started::add);
-                reviewSurvey();
-            });
-        }
+        topology.toSurvey().forEach(seed -> ask(seed, question, () -> {}));
+        return started;
+    }
+
+    private void add(SeedSurvey current, Link link, Reply reply) {
+        firstProofAt = current.hasProof() ? firstProofAt : lane.now();
+        check(link, reply, current::add);
+        reviewSurvey();
     }
 
     private void reviewSurvey() {
         SeedSurvey ending = survey;
         if (ending == null || !(fetching.isEmpty() || (ending.hasProof()
-                && (lane.now() - firstProofAt > SURVEY_NANOS || fetching.stream().allMatch(Link::inTrouble))))) {
+                && (lane.now() - firstProofAt > SURVEY_NANOS
+                        || fetching.keySet().stream().allMatch(Link::inTrouble))))) {
             return;
         }
         survey = null;
         surveyed = true;
         fetchedAt = lane.now();
+        surveyedAt = fetchedAt;
+        surveyedAtMillis = lane.io.wallMillis();
         if (ending.hasProof()) {
             try {
                 publish(ending.newest());
+                dispute = null;
             } catch (ProofException conflict) {
                 setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the seeds give proofs that contradict each other ("
                         + conflict.getMessage() + "), so retired keys are in use; ask for a current profile");
+                dispute = setback;
             }
         }
         List<Call> calls = waiting;
@@ -147,24 +173,47 @@ final class RoutesFetcher {
 
     /** Runs {@code then} once the node's proof has been taken, or it has failed to give one. */
     void fetch(Link link, Runnable then) {
-        if (fetching.size() >= MAX_FETCHES || !fetching.add(link)) {
+        if (fetching.size() >= MAX_FETCHES && !fetching.containsKey(link)) {
             then.run();
             return;
         }
         fetchedAt = lane.now();
-        lane.probe(link, new Request.ProveRoutes(topology.map().version()), reply -> {
-            fetching.remove(link);
-            take(link, reply);
-            then.run();
-        });
+        ask(link, new Request.ProveRoutes(topology.map().version()), then);
+    }
+
+    /** Joins the question that the node already has, if there is one. */
+    private void ask(Link link, Request question, Runnable then) {
+        List<Runnable> waiters = fetching.computeIfAbsent(link, key -> new ArrayList<>());
+        waiters.add(then);
+        if (waiters.size() == 1) {
+            lane.probe(link, question, reply -> {
+                fetching.remove(link);
+                take(link, reply);
+                waiters.forEach(Runnable::run);
+            });
+        }
     }
 
     /** Takes the routes from a reply, if it proves later ones. */
     void take(Link link, Reply reply) {
         ProvenRoutes held = shared.proven().get();
-        if (held != null) {
-            check(link, reply, encoded -> publish(held.advance(RoutesProof.decode(encoded))));
+        if (survey != null) {
+            add(survey, link, reply);
+        } else if (held != null && dispute == null) {
+            check(link, reply, encoded -> {
+                ProvenRoutes next = held.advance(RoutesProof.decode(encoded));
+                if (next.equals(held) || hasJustSurveyed() || inTouch.getAsBoolean()) {
+                    publish(next);
+                } else {
+                    add(startSurvey(), link, reply);
+                }
+            });
         }
+    }
+
+    private boolean hasJustSurveyed() {
+        return lane.now() - surveyedAt < SURVEY_HOLDS_NANOS
+                && TimeUnit.MILLISECONDS.toNanos(lane.io.wallMillis() - surveyedAtMillis) < SURVEY_HOLDS_NANOS;
     }
 
     private void check(Link link, Reply reply, Consumer<byte[]> verify) {

@@ -16,8 +16,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a new client's first routes among the proofs of all its seeds. Any seed may have been removed since the profile
- * was made. Alone, such a seed can only give old routes. With the retired keys of a majority of the directory it can
+ * Finds the routes among the proofs of all the seeds, for a client that is new or has been idle. Any seed may have been
+ * removed meanwhile. Alone, such a seed can only give old routes. With the retired keys of a majority of the directory it can
  * sign new ones, and then an honest seed's proof shows that those keys were retired.
  */
 final class SeedSurvey {
@@ -26,9 +26,11 @@ final class SeedSurvey {
     /** Seeds mostly give the same bytes. */
     private final Set<ByteBuffer> seen = new HashSet<>();
     private final List<Map.Entry<ProvenRoutes, RoutesProof>> proven = new ArrayList<>();
-    private @Nullable ProvenRoutes founding;
+    private @Nullable ProvenRoutes start;
 
-    SeedSurvey(Hash cluster, Retirements fromProfile) {
+    /** {@code held} is null for a new client. */
+    SeedSurvey(Hash cluster, Retirements fromProfile, @Nullable ProvenRoutes held) {
+        start = held;
         this.cluster = cluster;
         this.fromProfile = fromProfile;
     }
@@ -39,11 +41,11 @@ final class SeedSurvey {
             return;
         }
         RoutesProof proof = RoutesProof.decode(encoded);
-        if (founding == null) {
-            founding = ProvenRoutes.founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]),
+        if (start == null) {
+            start = ProvenRoutes.founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]),
                     fromProfile);
         }
-        proven.add(Map.entry(founding.advance(proof), proof));
+        proven.add(Map.entry(start.advance(proof), proof));
     }
 
     boolean hasProof() {

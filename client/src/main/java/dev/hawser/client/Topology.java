@@ -149,6 +149,18 @@ final class Topology {
                 .findFirst().orElseGet(() -> newLink(route.id(), route.address()));
     }
 
+    List<Integer> directoryMembers() {
+        return map().seating(Shards.DIRECTORY).generations().get(0);
+    }
+
+    /** Whom to ask in a survey: the seeds, and the directory's members if they are known. */
+    List<Link> toSurvey() {
+        Stream<Link> members = proven == null
+                ? Stream.empty()
+                : directoryMembers().stream().map(this::link).filter(Objects::nonNull);
+        return Stream.concat(seeds().stream(), members).distinct().toList();
+    }
+
     /** Whom to ask for the first routes: the profile's seeds or, without any, nodes that the application names. */
     List<Link> seeds() {
         List<Link> all = new ArrayList<>(seeds.isEmpty() ? links.values() : seeds);

@@ -73,6 +73,46 @@ class ClientTrustTest {
 
     @ParameterizedTest
     @EnumSource(names = {"REASSURE", "FORGE"})
+    void oneSlowHonestMemberSavesAPausedClientFromARetiredMajoritysAck(Tactic tactic) {
+        Stage.play(stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            applications.liars.steal(stage.a);
+            applications.liars.use(tactic);
+            Invocation call = client.call(stage.newAppend());
+            stage.run(MILLI);
+            client.io.pause();
+            retireAMajority(stage, applications, tactic);
+            client.io.cutOffFrom(Set.of(stage.e.node));
+            client.io.lag(stage.d.node, 150 * MILLI);
+            client.io.resume();
+            Stage.assertRefused(outcome(stage, call), ErrorCode.OUTCOME_UNKNOWN);
+        });
+    }
+
+    @Test
+    void aMembersAnswerFromBeforeAPauseDoesNotEndItsHearing() {
+        Stage.play(stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            // The next call renews the leases, and only D's answer is still on its way when the client stops.
+            stage.run(3 * SECOND);
+            client.io.lag(stage.d.node, 10 * MILLI);
+            client.call(stage.newAppend());
+            stage.run(5 * MILLI);
+            client.io.pause();
+            retireAMajority(stage, applications, Tactic.REASSURE);
+            client.io.cutOffFrom(Set.of(stage.d.node, stage.e.node));
+            client.io.resume();
+            Invocation call = client.call(stage.newAppend());
+            stage.run(10 * MILLI);
+            client.io.cutOffFrom(Set.of(stage.e.node));
+            Stage.assertRefused(outcome(stage, call), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REASSURE", "FORGE"})
     void oneSlowHonestSeedSavesAnOldProfileFromARetiredMajority(Tactic tactic) {
         Stage.play(stage -> {
             Applications applications = new Applications(stage.world);
@@ -80,6 +120,23 @@ class ClientTrustTest {
             Application client = applications.start(Stage.ids(stage.a, stage.b, stage.d), Retirements.NONE, 1);
             client.io.lag(stage.d.node, 30 * MILLI);
             Stage.assertRefused(outcome(stage, client.call(stage.newAppend())), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aSuspendedClientDoesNotBelieveALeaderWhoseShardHasMovedAway() {
+        Stage.play(6, 1, stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            applications.liars.corrupt(stage.a);
+            applications.liars.use(Tactic.REASSURE);
+            Invocation call = client.call(stage.newAppend());
+            stage.run(MILLI);
+            client.io.suspend();
+            stage.moveAndWait(stage.allBut(stage.a).toArray(Machine[]::new));
+            stage.untilReached(Landmark.EX_MEMBER_LIED);
+            client.io.resume();
+            assertInstanceOf(Reply.Appended.class, outcome(stage, call));
         });
     }
 

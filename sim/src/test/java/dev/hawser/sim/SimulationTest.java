@@ -30,12 +30,13 @@ class SimulationTest {
             missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
         }
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
-        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
+        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
+                Landmark.EX_MEMBER_LIED));
         assertEquals(Set.of(), missed);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {3, 17, 42})
+    @ValueSource(longs = {3, 17, 30, 42})
     void aSeedReplaysExactlyOnAnyThreadWithOrWithoutATrace(long seed) {
         List<String> first = new ArrayList<>();
         List<String> second = new ArrayList<>();

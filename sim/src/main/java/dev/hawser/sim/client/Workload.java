@@ -114,7 +114,8 @@ public final class Workload implements Watcher {
             world.scheduler.runUntil(() -> call.reply() != null, 30 * SECOND);
             Reply reply = call.reply();
             if (reply == null || reply instanceof Reply.Failure) {
-                throw new Violation("client progress", call + " gives " + (reply == null ? "nothing" : Words.of(reply)));
+                throw new Violation("client progress",
+                        call + " gives " + (reply == null ? "nothing" : Words.of(reply)));
             }
         }
     }
@@ -138,7 +139,8 @@ public final class Workload implements Watcher {
     private Program launch(Retirements profile) {
         List<Integer> honest = dice.shuffled(topology().members().stream().map(NodeEntry::id)
                 .filter(this::isHonestMember).toList());
-        List<Integer> seeds = Stream.concat(liars.nodes().stream(), honest.stream().limit(dice.among(1, 2, 5))).toList();
+        List<Integer> seeds = Stream.concat(liars.nodes().stream(), honest.stream().limit(dice.among(1, 2, 5)))
+                .toList();
         Application application = applications.start(seeds, profile,
                 dice.oneIn(2) ? SLOWEST : dice.nextDouble(SLOWEST, 1.25));
         if (dice.oneIn(2)) {
@@ -194,7 +196,8 @@ public final class Workload implements Watcher {
                 io.pause();
                 io.stepWallClock(dice.oneIn(2) ? 0 : -dice.nextLong(60_000));
             }
-            world.scheduler.after(dice.oneIn(4) ? dice.spread(MILLI, 5 * SECOND) : dice.nextLong(5 * SECOND, 8 * SECOND),
+            world.scheduler.after(
+                    dice.oneIn(4) ? dice.spread(MILLI, 5 * SECOND) : dice.nextLong(5 * SECOND, 8 * SECOND),
                     () -> wake(program));
         });
     }
