@@ -18,8 +18,10 @@
     <module>proof</module>
     <module>transport</module>
     <module>client</module>
+    <module>admin</module>
     <module>node</module>
     <module>cli</module>
+    <module>lab</module>
     <module>sim</module>
     <module>dist</module>
   </modules>

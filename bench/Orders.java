@@ -1,12 +1,12 @@
+import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.cli.admin.Admin;
-import dev.hawser.directory.Access;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-client</artifactId>
+      <artifactId>hawser-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -31,16 +31,6 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>1.10.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
-      <artifactId>hawser-proof</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.networknt</groupId>

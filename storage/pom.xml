@@ -20,4 +20,21 @@
       <classifier>${accp.platform}</classifier>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Lends the simulated disk to the simulator, and keeps it out of the product. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration>
+              <includes><include>**/disk/Simulated*</include></includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -46,6 +46,15 @@
         </includes>
       </unpackOptions>
     </dependencySet>
+    <dependencySet>
+      <includes>
+        <include>dev.hawser:hawser-lab</include>
+        <include>org.hdrhistogram:*</include>
+      </includes>
+      <useProjectArtifact>false</useProjectArtifact>
+      <outputDirectory>lib</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}.jar</outputFileNameMapping>
+    </dependencySet>
   </dependencySets>
   <files>
     <file>

@@ -5,7 +5,6 @@ import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
 import dev.hawser.cli.admin.CredentialRevoke;
 import dev.hawser.cli.admin.KeysEnrol;
-import dev.hawser.cli.admin.KeysRecover;
 import dev.hawser.cli.admin.KeysRevoke;
 import dev.hawser.cli.admin.KeysRotate;
 import dev.hawser.cli.admin.KeysSplit;
@@ -22,35 +21,34 @@ import dev.hawser.cli.admin.TenantCreate;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
 import dev.hawser.cli.admin.TrustExport;
-import dev.hawser.cli.bench.BenchCommand;
-import dev.hawser.cli.bench.MergeCommand;
-import dev.hawser.cli.bench.PrepareCommand;
-import dev.hawser.cli.bench.features.FeaturesCommand;
 import dev.hawser.cli.cluster.ClusterDownCommand;
 import dev.hawser.cli.cluster.ClusterInitCommand;
 import dev.hawser.cli.cluster.ClusterRestartCommand;
 import dev.hawser.cli.cluster.ClusterStartCommand;
 import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
-import dev.hawser.cli.demo.DemoCommand;
 import dev.hawser.cli.events.AppendCommand;
 import dev.hawser.cli.events.ReadCommand;
 import dev.hawser.cli.proofs.ExportCommand;
 import dev.hawser.cli.proofs.ReceiptCommand;
 import dev.hawser.cli.proofs.VerifyCommand;
-import dev.hawser.cli.torture.TortureCheckCommand;
-import dev.hawser.cli.torture.TortureCommand;
-import dev.hawser.cli.torture.TortureLoadCommand;
+import dev.hawser.cli.support.HawserCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 
 /** The command tree. A path of two words puts the command under that noun. */
-final class Commands {
-    record Route(String path, Class<? extends HawserCommand> command) {
+public final class Commands {
+    public record Route(String path, Class<? extends HawserCommand> command) {
         List<String> words() {
             return List.of(path.split(" "));
         }
+    }
+
+    /** Commands from another jar, if it is on the class path. */
+    public interface Extension {
+        void addTo(List<Route> routes);
     }
 
     static final Map<String, String> NOUNS = Map.of(
@@ -68,7 +66,6 @@ final class Commands {
     static List<Route> all() {
         List<Route> routes = new ArrayList<>();
         // Clusters
-        routes.add(new Route("demo", DemoCommand.class));
         routes.add(new Route("cluster up", ClusterUpCommand.class));
         routes.add(new Route("cluster down", ClusterDownCommand.class));
         routes.add(new Route("cluster start", ClusterStartCommand.class));
@@ -109,16 +106,7 @@ final class Commands {
         routes.add(new Route("export", ExportCommand.class));
         routes.add(new Route("verify", VerifyCommand.class));
 
-        // Measurement
-        routes.add(new Route("bench", BenchCommand.class));
-        routes.add(new Route("bench prepare", PrepareCommand.class));
-        routes.add(new Route("bench merge", MergeCommand.class));
-        routes.add(new Route("bench features", FeaturesCommand.class));
-
-        // Faults
-        routes.add(new Route("torture", TortureCommand.class));
-        routes.add(new Route("torture load", TortureLoadCommand.class));
-        routes.add(new Route("torture check", TortureCheckCommand.class));
+        ServiceLoader.load(Extension.class).forEach(extension -> extension.addTo(routes));
         return routes;
     }
 }

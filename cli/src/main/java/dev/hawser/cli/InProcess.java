@@ -1,6 +1,8 @@
 package dev.hawser.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

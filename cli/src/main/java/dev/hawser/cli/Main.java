@@ -1,5 +1,9 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Errors;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

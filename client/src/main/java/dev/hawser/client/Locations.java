@@ -1,7 +1,7 @@
 package dev.hawser.client;
 
-import dev.hawser.api.Memo;
 import dev.hawser.api.ShardRange;
+import dev.hawser.wire.Memo;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.hawser.client;
 
 import dev.hawser.api.Key;
-import dev.hawser.api.Memo;
 import dev.hawser.api.Pass;
 import dev.hawser.transport.Identity;
+import dev.hawser.wire.Memo;
 import java.security.SecureRandom;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 

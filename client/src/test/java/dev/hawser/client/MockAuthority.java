@@ -1,15 +1,15 @@
 package dev.hawser.client;
 
 import dev.hawser.api.Reply;
-import dev.hawser.directory.AuthorityKey;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.HeadCertificate;

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;

@@ -2,9 +2,9 @@ package dev.hawser.consensus;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.Tip;

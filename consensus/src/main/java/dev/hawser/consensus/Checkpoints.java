@@ -1,10 +1,10 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.message.Message;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.quorum.Electorate;

@@ -1,9 +1,9 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.Position;
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Message;
-import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Voice;

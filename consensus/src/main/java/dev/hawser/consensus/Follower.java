@@ -1,15 +1,15 @@
 package dev.hawser.consensus;
 
 import dev.hawser.consensus.Chain.Reign;
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.Tip;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.Collections;
 import java.util.List;

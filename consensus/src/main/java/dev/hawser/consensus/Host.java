@@ -1,12 +1,12 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Message;
-import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.trust.Membership;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

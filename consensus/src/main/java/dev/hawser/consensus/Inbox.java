@@ -1,10 +1,10 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Verified;
-import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.message.Message;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Verified;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

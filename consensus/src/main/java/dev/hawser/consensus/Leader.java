@@ -1,13 +1,13 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Message;
-import dev.hawser.protocol.message.Message.Ack;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.TermProof;

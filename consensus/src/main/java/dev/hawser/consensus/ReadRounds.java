@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.message.Message;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Voice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import java.util.Collections;
 import java.util.List;
 

@@ -1,18 +1,18 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Verified;
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Verified;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.Tip;
-import dev.hawser.protocol.message.Message.Ack;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.protocol.quorum.Roster;

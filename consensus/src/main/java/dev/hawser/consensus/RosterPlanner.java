@@ -1,10 +1,10 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.trust.Membership;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;

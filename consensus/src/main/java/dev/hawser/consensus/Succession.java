@@ -1,14 +1,14 @@
 package dev.hawser.consensus;
 
 import dev.hawser.consensus.Chain.Reign;
-import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.trust.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

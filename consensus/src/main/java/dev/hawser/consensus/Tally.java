@@ -1,6 +1,6 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.message.Message.Ack;
+import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Voice;

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.message.Message;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.protocol.quorum.TermProof;

@@ -1,6 +1,6 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.message.Message;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.Objects;

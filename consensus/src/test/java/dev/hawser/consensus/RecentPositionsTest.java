@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

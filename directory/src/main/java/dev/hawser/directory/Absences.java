@@ -1,5 +1,8 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.records.DirectoryRecord;
+import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

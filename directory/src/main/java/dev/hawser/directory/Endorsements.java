@@ -1,8 +1,10 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.records.DirectoryRecord;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.HeadCertificate;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.hawser.directory;
 
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.trust.Handover;
 import java.util.ArrayList;
 import java.util.List;

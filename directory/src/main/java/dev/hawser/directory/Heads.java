@@ -1,5 +1,7 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.accounts.TenantTree;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.HeadCertificate;

@@ -1,12 +1,26 @@
 package dev.hawser.directory;
 
-import static dev.hawser.directory.OrderRefusedException.require;
+import static dev.hawser.directory.records.OrderRefusedException.require;
 
+import dev.hawser.directory.accounts.Accounts;
+import dev.hawser.directory.accounts.Grants;
+import dev.hawser.directory.accounts.Table;
+import dev.hawser.directory.placement.TopologyEdit;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.DirectoryRecord;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.OrderRefusedException;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.RetirementLog;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.gate.Proofs;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.trust.HeadCertificate;

@@ -2,6 +2,7 @@ package dev.hawser.directory;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.HeadCertificate;

@@ -7,12 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.log.Position;
-import dev.hawser.protocol.message.Delta;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import java.util.List;

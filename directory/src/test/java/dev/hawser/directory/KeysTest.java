@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.protocol.crypto.SigningKey;
 import java.util.List;
 import java.util.Set;

@@ -7,8 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeState;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import java.util.List;

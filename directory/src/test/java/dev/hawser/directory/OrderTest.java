@@ -8,9 +8,15 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.OrderRefusedException;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Draft;
-import dev.hawser.protocol.log.Id128;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

@@ -5,6 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.directory.placement.Planner;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.directory.topology.ZoneRule;
 import dev.hawser.protocol.Shards;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,5 +1,7 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
-import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;

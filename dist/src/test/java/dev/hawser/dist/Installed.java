@@ -4,10 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.cli.Folders;
-import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
+import dev.hawser.cli.support.Folders;
+import dev.hawser.cli.support.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -2,17 +2,20 @@ package dev.hawser.dist;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.hawser.protocol.gate.Gate;
-import dev.hawser.protocol.gate.Verified;
+import dev.hawser.peer.gate.Gate;
+import dev.hawser.peer.gate.Verified;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -34,14 +37,24 @@ class LayeringTest {
             Map.entry("files", ""),
             Map.entry("api", "wire"),
             Map.entry("protocol", "wire api"),
-            Map.entry("consensus", "wire api protocol"),
+            Map.entry("peer", "wire api protocol"),
+            Map.entry("consensus", "wire api protocol peer"),
             Map.entry("storage", "files wire api protocol"),
-            Map.entry("directory", "wire api protocol"),
-            Map.entry("engine", "wire api protocol consensus storage directory"),
-            Map.entry("proof", "wire api protocol storage directory"),
+            Map.entry("directory", "wire api protocol peer"),
+            Map.entry("engine", "wire api protocol peer consensus storage directory"),
+            Map.entry("proof", "wire api protocol peer storage directory"),
             Map.entry("transport", "wire api"),
             Map.entry("client", "files wire api protocol transport"),
-            Map.entry("node", "files wire api protocol storage directory engine proof transport client"));
+            Map.entry("admin", "files wire api protocol peer directory proof transport client"),
+            Map.entry("node", "files wire api protocol peer storage directory engine proof transport client admin"),
+            Map.entry("cli",
+                    "files wire api protocol peer storage directory engine proof transport client admin node"));
+
+    /** The packages of a module from the lowest up, with "" for its top package. None may use a later one. */
+    private static final Map<String, List<String>> LAYERS = Map.of(
+            "storage", List.of("", "disk", "log", "index", "catalog", "recovery", "maintenance", "write", "impl"),
+            "directory", List.of("topology", "records", "placement", "accounts", ""),
+            "engine", List.of("loop", "flow", "liveness", "replicas", "requests", "directory", ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
             "dev.hawser.engine.."};
@@ -61,6 +74,25 @@ class LayeringTest {
                     .dependOnClassesThat(resideInAnyPackage("dev.hawser..")
                             .and(DescribedPredicate.not(resideInAnyPackage(allowed))))
                     .check(PRODUCT);
+        });
+    }
+
+    @Test
+    void noPackagesFormACycle() {
+        slices().matching("dev.hawser.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void aPackageUsesOnlyThoseBelowItInItsModule() {
+        LAYERS.forEach((module, layers) -> {
+            String[] packages = layers.stream()
+                    .map(layer -> "dev.hawser." + module + (layer.isEmpty() ? "" : "." + layer)).toArray(String[]::new);
+            classes().that().resideInAPackage("dev.hawser." + module + "..").should().resideInAnyPackage(packages)
+                    .check(PRODUCT);
+            for (int i = 0; i < packages.length - 1; i++) {
+                noClasses().that().resideInAPackage(packages[i]).should().dependOnClassesThat()
+                        .resideInAnyPackage(Arrays.copyOfRange(packages, i + 1, packages.length)).check(PRODUCT);
+            }
         });
     }
 

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.cli.Folders;
-import dev.hawser.cli.Json;
 import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.support.Folders;
+import dev.hawser.cli.support.Json;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
 import java.nio.file.Files;

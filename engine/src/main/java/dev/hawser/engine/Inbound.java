@@ -1,12 +1,20 @@
 package dev.hawser.engine;
 
-import dev.hawser.protocol.gate.Gate;
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Proofs;
-import dev.hawser.protocol.gate.Ration;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Verified;
-import dev.hawser.protocol.message.Message;
+import dev.hawser.engine.directory.DirectoryDesk;
+import dev.hawser.engine.directory.DirectorySync;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Errand;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Prefetch;
+import dev.hawser.engine.replicas.CatchUp;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.Gate;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.gate.Ration;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Verified;
+import dev.hawser.peer.message.Message;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

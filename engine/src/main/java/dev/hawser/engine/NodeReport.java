@@ -1,7 +1,7 @@
 package dev.hawser.engine;
 
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.List;

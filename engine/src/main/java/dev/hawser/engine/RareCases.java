@@ -3,8 +3,8 @@ package dev.hawser.engine;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.message.Message;
 import java.lang.reflect.Field;
 import java.util.stream.Stream;
 

@@ -5,14 +5,22 @@ import dev.hawser.consensus.DiskSpace;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.NodeReport.Rejected;
 import dev.hawser.engine.NodeReport.ReplicaReport;
+import dev.hawser.engine.directory.Lookout;
+import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.Diagnosis;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardTable;
+import dev.hawser.engine.requests.FrontDoor;
 import dev.hawser.protocol.quorum.Standing;
 import java.util.Comparator;
 import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
-record Reporter(Loop loop, Liveness liveness, FrontDoor door, Lookout lookout) {
+record Reporter(Loop loop, ShardTable hosted, Liveness liveness, FrontDoor door, Lookout lookout) {
     NodeReport report(long boot, long keyRank) {
-        List<HostedShard> shards = loop.hosted.all();
+        List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
                 .sorted(Comparator.comparingInt(ReplicaReport::shard)).toList();
         boolean ready = door.isCurrent() && shards.stream().allMatch(this::isSureOrJoining);

@@ -1,5 +1,10 @@
 package dev.hawser.engine;
 
+import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Pacer;
+import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 

@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
@@ -8,7 +9,7 @@ import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Pools;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.directory.Directory;
-import dev.hawser.node.proofs.ProofCalls;
+import dev.hawser.node.runtime.PayerRules;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.Identity;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package dev.hawser.node;
 
 import dev.hawser.api.Reply;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.Engine;
-import dev.hawser.engine.ProbeResult;
+import dev.hawser.engine.liveness.ProbeResult;
 import dev.hawser.transport.NodeConnection;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;

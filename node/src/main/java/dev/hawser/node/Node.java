@@ -11,17 +11,27 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
-import dev.hawser.node.admin.AdminOperations;
+import dev.hawser.node.config.Bundle;
+import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.config.NodeFiles;
 import dev.hawser.node.http.HttpServer;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
-import dev.hawser.node.proofs.ProofOperations;
-import dev.hawser.storage.LogStore;
+import dev.hawser.node.operations.AdminOperations;
+import dev.hawser.node.operations.Operations;
+import dev.hawser.node.operations.ProofOperations;
+import dev.hawser.node.runtime.Alarms;
+import dev.hawser.node.runtime.EngineLoop;
+import dev.hawser.node.runtime.Latencies;
+import dev.hawser.node.runtime.NodeContext;
+import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.node.runtime.RefusalCounts;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.storage.impl.LogStore;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.ConnectionBuffers;
@@ -41,7 +51,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One running node: its store, engine, links and ports. Several can live in one process. */
-public final class Node implements AutoCloseable {
+public final class Node implements NodeContext, AutoCloseable {
     private static final int REVIEW_MINUTES = 4;
     private static final int SWEEP_SECONDS = 12;
 
@@ -116,7 +126,7 @@ public final class Node implements AutoCloseable {
 
     /** Opens the ports. Operations are registered first, so that no caller finds one missing. */
     private void serve() throws IOException {
-        AdminOperations.register(this);
+        AdminOperations.register(this, operations());
         ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
         ClientPort port = new ClientPort(shown -> new ClientDoor(engine().directory(), shown, this::dispatch),
@@ -146,12 +156,12 @@ public final class Node implements AutoCloseable {
         onClose(() -> sweeps.cancel(false));
     }
 
-    /** Answers a request that did not come by the client port: here, once, on any thread. */
+    @Override
     public void handle(Request request, Consumer<Reply> reply) {
         new ClientDoor(engine().directory(), null, this::dispatch).handle(request, pools(), reply);
     }
 
-    /** Passes a request on with {@code sender}, and holds a reservation for it here until it is answered. */
+    @Override
     public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
         new ClientDoor(engine().directory(), null, (admitted, reservation, answer) -> {
             long page = Footprint.expectedReply(admitted);
@@ -173,18 +183,22 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    @Override
     public NodeConfig config() {
         return parts.config();
     }
 
+    @Override
     public Engine engine() {
         return wiring.engine;
     }
 
+    @Override
     public Pools pools() {
         return buffers.pools();
     }
 
+    @Override
     public ConnectionBuffers buffers() {
         return buffers;
     }
@@ -193,33 +207,37 @@ public final class Node implements AutoCloseable {
         return operations;
     }
 
-    /** Reaches the other nodes. It has no credential: use {@code withKey}, or send requests that carry one. */
+    @Override
     public HawserClient client() {
         return client;
     }
 
-    /** The keys in use now. The same object is returned until they change. */
+    @Override
     public NodeKeys keys() {
         return parts.keys().current();
     }
 
-    /** Whether the node knows that no other will take what it passes on. */
+    @Override
     public boolean isKeyRetired() {
         return wiring.keeper.isKeyRetired();
     }
 
+    @Override
     public NodeThreads threads() {
         return parts.threads();
     }
 
+    @Override
     public RefusalCounts refusals() {
         return parts.refusals();
     }
 
+    @Override
     public Latencies.OfNode latencies() {
         return parts.latencies();
     }
 
+    @Override
     public Alarms alarms() {
         return parts.alarms();
     }

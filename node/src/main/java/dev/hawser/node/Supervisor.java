@@ -1,5 +1,7 @@
 package dev.hawser.node;
 
+import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.runtime.NodeThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package dev.hawser.node;
 
-import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.topology.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;

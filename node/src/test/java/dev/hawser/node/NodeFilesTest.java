@@ -3,6 +3,9 @@ package dev.hawser.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.config.NodeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

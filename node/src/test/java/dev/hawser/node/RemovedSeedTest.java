@@ -10,7 +10,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Change;
+import dev.hawser.directory.records.Change;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;

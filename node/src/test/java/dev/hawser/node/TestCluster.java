@@ -1,14 +1,17 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserClient;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.Order;
-import dev.hawser.directory.Outcome;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.NodeReport;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.protocol.ids.Id128;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,14 +1,14 @@
 package dev.hawser.proof;
 
-import dev.hawser.protocol.gate.Proofs;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Membership;
 import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
 

@@ -1,10 +1,10 @@
 package dev.hawser.proof;
 
-import dev.hawser.directory.AuthorityKey;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.ArrayDeque;

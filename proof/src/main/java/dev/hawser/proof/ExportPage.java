@@ -1,10 +1,10 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;

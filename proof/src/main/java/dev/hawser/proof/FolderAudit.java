@@ -1,17 +1,17 @@
 package dev.hawser.proof;
 
 import dev.hawser.directory.Directory;
-import dev.hawser.directory.Genesis;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.gate.Proofs;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Delta;
 import dev.hawser.protocol.trust.ProofException;
-import dev.hawser.storage.FolderScan;
 import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.storage.recovery.FolderScan;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;

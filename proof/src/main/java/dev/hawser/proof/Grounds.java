@@ -1,6 +1,6 @@
 package dev.hawser.proof;
 
-import dev.hawser.directory.Genesis;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;

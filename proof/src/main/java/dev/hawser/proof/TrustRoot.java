@@ -1,7 +1,7 @@
 package dev.hawser.proof;
 
 import dev.hawser.api.Retirements;
-import dev.hawser.directory.Genesis;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ProofException;

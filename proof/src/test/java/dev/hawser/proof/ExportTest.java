@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;

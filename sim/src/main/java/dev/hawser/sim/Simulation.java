@@ -2,15 +2,15 @@ package dev.hawser.sim;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.sim.act.Clients;
-import dev.hawser.sim.act.Fault;
-import dev.hawser.sim.act.Nemesis;
-import dev.hawser.sim.act.Operator;
-import dev.hawser.sim.act.Recovery;
-import dev.hawser.sim.check.Check;
-import dev.hawser.sim.check.NoFalseAlarms;
+import dev.hawser.sim.checks.Check;
+import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.client.Conspiracy;
 import dev.hawser.sim.client.Workload;
+import dev.hawser.sim.faults.Clients;
+import dev.hawser.sim.faults.Fault;
+import dev.hawser.sim.faults.Nemesis;
+import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.hostile.Liar;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;

@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Outcome;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.peer.message.Frame;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Delta;
-import dev.hawser.protocol.message.Frame;
 import dev.hawser.protocol.quorum.Promise;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -20,9 +20,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** One wire format. Its bytes either are refused as malformed, or are the only encoding of a value. */
-record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> write, Function<WireReader, T> read) {
+public record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> write, Function<WireReader, T> read) {
 
-    static List<Codec<?>> all(Hash cluster) {
+    public static List<Codec<?>> all(Hash cluster) {
         return List.of(of(Frame.class, Frame::write, Frame::read),
                 of(Request.class, Request::write, Request::read),
                 of(Reply.class, Reply::write, Reply::read),
@@ -38,14 +38,14 @@ record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> write, Fun
         return new Codec<>(type.getSimpleName(), type, write, read);
     }
 
-    byte[] encode(Object value) {
+    public byte[] encode(Object value) {
         WireWriter out = new WireWriter();
         write.accept(type.cast(value), out);
         return out.toBytes();
     }
 
     /** Returns the value, or null if the bytes are malformed. Any other exception is a bug. */
-    T check(byte[] bytes) {
+    public T check(byte[] bytes) {
         T value;
         try {
             value = WireReader.whole(bytes, read);

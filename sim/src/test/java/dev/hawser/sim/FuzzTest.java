@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.sim.hostile.Lies;
+import dev.hawser.sim.scenarios.Fuzz;
 import dev.hawser.sim.world.Dice;
 import java.io.IOException;
 import java.util.List;

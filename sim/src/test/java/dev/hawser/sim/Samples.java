@@ -7,17 +7,17 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
-import dev.hawser.directory.Access;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Frame;
-import dev.hawser.protocol.message.Message;
-import dev.hawser.sim.act.Clients;
-import dev.hawser.sim.act.Operator;
-import dev.hawser.sim.act.Recovery;
+import dev.hawser.sim.faults.Clients;
+import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Dice;
@@ -30,11 +30,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A small cluster that has been through a failover, a move and a rotation, and the values that it produced. */
-final class Samples {
-    final World world = new World(new Dice(1), Shape.plain(4, 3, 2), null);
-    final List<Object> values = new ArrayList<>();
+public final class Samples {
+    public final World world = new World(new Dice(1), Shape.plain(4, 3, 2), null);
+    public final List<Object> values = new ArrayList<>();
 
-    Samples() {
+    public Samples() {
         world.watch(new Watcher() {
             @Override
             public void sent(Boot from, int to, Message message) {
@@ -101,7 +101,7 @@ final class Samples {
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }
 
-    <T> List<T> of(Class<T> type) {
+    public <T> List<T> of(Class<T> type) {
         return values.stream().filter(type::isInstance).map(type::cast).toList();
     }
 }

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.storage.catalog.Snapshot;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.storage.recovery.FolderScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

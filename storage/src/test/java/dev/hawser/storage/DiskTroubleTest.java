@@ -7,9 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.catalog.Snapshot;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

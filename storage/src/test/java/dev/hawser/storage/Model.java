@@ -4,10 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.Promise;

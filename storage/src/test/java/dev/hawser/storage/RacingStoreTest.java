@@ -3,13 +3,14 @@ package dev.hawser.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

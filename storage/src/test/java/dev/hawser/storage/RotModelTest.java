@@ -4,9 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.storage.catalog.Snapshot;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.HashSet;

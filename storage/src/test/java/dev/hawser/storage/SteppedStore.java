@@ -4,6 +4,7 @@ import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;

@@ -1,28 +1,28 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.Lineage;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.ShardRange;
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Access;
-import dev.hawser.directory.BearerKey;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Credential;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Order;
-import dev.hawser.directory.Outcome;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.DirectoryView;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.node.pki.Lineage;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.ids.Id128;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -209,7 +209,7 @@ public final class Admin implements AutoCloseable {
     }
 
     /** The newest authority of the cluster whose secrets are at hand. */
-    Authority authority() {
+    public Authority authority() {
         List<Authority> held = secrets.read();
         Topology topology = evidence.lastSeen();
         return held.reversed().stream()
@@ -244,7 +244,7 @@ public final class Admin implements AutoCloseable {
         return Hash.parse(profile.cluster());
     }
 
-    AuthoritySecrets secrets() {
+    public AuthoritySecrets secrets() {
         return secrets;
     }
 

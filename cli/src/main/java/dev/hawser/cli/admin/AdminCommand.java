@@ -1,14 +1,14 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.cli.Json;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Json;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 
 /** A command that works on the profile's cluster as its operator. */
-abstract class AdminCommand extends HawserCommand {
+public abstract class AdminCommand extends HawserCommand {
     protected abstract void run(Admin admin) throws Exception;
 
     @Override
@@ -34,7 +34,7 @@ abstract class AdminCommand extends HawserCommand {
     /** Refuses bad usage, before anything is dialled. */
     protected void checkUsage() {}
 
-    static void requireUsage(boolean condition, String problem) {
+    public static void requireUsage(boolean condition, String problem) {
         if (!condition) {
             throw CliException.usage(problem);
         }

@@ -1,7 +1,7 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Outcome;
-import dev.hawser.node.admin.AdminClient;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.directory.records.Outcome;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.AuthorityKey;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.pki.Authority;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Der;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.node.pki.AuthorityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
  * The authority's secrets that go with an admin profile. They are in an {@link AuthorityFile}, which is opened only to
  * sign something, or else in a profile of release 0.1.0 itself.
  */
-record AuthoritySecrets(Path profile) {
+public record AuthoritySecrets(Path profile) {
     private static final String VARIABLE = "HAWSER_AUTHORITY";
 
     /** Oldest first, and never empty. */
@@ -71,7 +71,7 @@ record AuthoritySecrets(Path profile) {
     }
 
     /** The file that holds the secrets now. */
-    Path location() {
+    public Path location() {
         try {
             return Profile.load(profile).authorities().isEmpty() ? file() : profile;
         } catch (IOException e) {

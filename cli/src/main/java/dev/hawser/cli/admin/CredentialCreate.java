@@ -2,7 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.api.Limits;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Access;
+import dev.hawser.directory.records.Access;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Access;
-import dev.hawser.directory.Credential;
-import dev.hawser.node.admin.AdminClient;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Credential;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

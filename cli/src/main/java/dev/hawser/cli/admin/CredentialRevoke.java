@@ -1,14 +1,14 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.BearerKey;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Outcome;
-import dev.hawser.directory.Topology;
-import dev.hawser.engine.Settings;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.loop.Settings;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,17 +1,17 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.IssuedKey;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.pki.PublicKeys;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.transport.Der;
 import java.util.List;
 import picocli.CommandLine.Command;

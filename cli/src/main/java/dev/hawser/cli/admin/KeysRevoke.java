@@ -1,13 +1,13 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
 import dev.hawser.api.KeyRank;
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.NodeStatus;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.KeyRank;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.pki.Authority;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.directory.topology.NodeEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.support.HawserCommand;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -1,17 +1,17 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Access;
-import dev.hawser.directory.BearerKey;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Credential;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.pki.Authority;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,14 +24,14 @@ import java.util.stream.Stream;
  * Takes the power to give orders from every other holder of the authority. It reuses no secret, not even one that an
  * interrupted run saved, since whatever was on disk may have been stolen too.
  */
-final class Lockout {
+public final class Lockout {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private Lockout() {}
 
     /** Leaves a new admin key in the profile, and a new authority as the only one whose orders count. Returns the
      * index of the order that issued the key. */
-    static long carryOut(Path file) throws IOException, InterruptedException {
+    public static long carryOut(Path file) throws IOException, InterruptedException {
         long index = renewAdminKey(file);
         try (Admin admin = Admin.connect(file)) {
             int newest = admin.directory().topology().authorities().size() - 1;

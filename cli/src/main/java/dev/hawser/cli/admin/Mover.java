@@ -1,11 +1,11 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;

@@ -1,17 +1,17 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.api.Limits;
-import dev.hawser.cli.CliException;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.cli.cluster.Ports;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Planner;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.Bundle;
-import dev.hawser.node.ClusterFounder;
-import dev.hawser.node.NodeConfig;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.placement.Planner;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.node.config.Bundle;
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.NodeConfig;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.Names;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

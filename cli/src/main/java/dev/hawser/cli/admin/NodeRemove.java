@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;

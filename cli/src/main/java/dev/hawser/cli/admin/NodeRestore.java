@@ -1,11 +1,11 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.NodeState;
-import dev.hawser.directory.Planner;
-import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.placement.Planner;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeState;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,9 +1,9 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.topology.NodeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,12 +1,12 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.Change;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.admin.ShardStatus;
-import dev.hawser.node.pki.Authority;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ShardStatus;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.protocol.quorum.Vouch;

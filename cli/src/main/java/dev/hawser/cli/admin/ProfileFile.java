@@ -1,12 +1,12 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Retirements;
-import dev.hawser.cli.Terminal;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
-import dev.hawser.node.admin.DirectoryView;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

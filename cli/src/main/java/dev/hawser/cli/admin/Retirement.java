@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Names;
 import dev.hawser.api.Lease;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.Names;
+import dev.hawser.directory.topology.Topology;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

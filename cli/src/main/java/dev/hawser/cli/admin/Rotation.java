@@ -1,16 +1,16 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.api.KeyRank;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.Change;
-import dev.hawser.directory.IssuedKey;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.node.pki.PublicKeys;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Planner;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.Names;
+import dev.hawser.directory.placement.Planner;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Change;
-import dev.hawser.directory.Planner;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.directory.placement.Planner;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

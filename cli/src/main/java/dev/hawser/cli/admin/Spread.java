@@ -1,9 +1,9 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.Answers;
-import dev.hawser.node.admin.DirectoryMark;
+import dev.hawser.admin.Answers;
+import dev.hawser.admin.DirectoryMark;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Placement;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.admin.ClusterStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,13 +1,13 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Finding;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ShardStatus;
 import dev.hawser.api.KeyRank;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Placement;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Finding;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.admin.ShardStatus;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
 import java.util.List;
 import java.util.Locale;

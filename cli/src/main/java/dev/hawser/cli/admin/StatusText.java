@@ -1,9 +1,9 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
 import dev.hawser.cli.admin.StatusReport.NodeRow;
 import dev.hawser.cli.admin.StatusReport.ShardRow;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

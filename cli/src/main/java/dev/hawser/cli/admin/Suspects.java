@@ -1,14 +1,14 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.Access;
-import dev.hawser.directory.BearerKey;
-import dev.hawser.directory.Credential;
-import dev.hawser.directory.Grant;
-import dev.hawser.directory.Outcome;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +24,11 @@ import java.util.stream.Collectors;
  * @param nodes those that were added after it
  * @param orders all that earlier authorities had applied after it
  */
-record Suspects(List<Credential> admins, List<Issued> credentials, List<Grant> nodes, List<Outcome> orders) {
-    record Issued(long index, Credential credential) {}
+public record Suspects(List<Credential> admins, List<Issued> credentials, List<Grant> nodes, List<Outcome> orders) {
+    public record Issued(long index, Credential credential) {}
 
     /** {@code trusted} is the index of the last order that is not in doubt. */
-    static Suspects find(Admin admin, long trusted) {
+    public static Suspects find(Admin admin, long trusted) {
         Topology topology = admin.directory().topology();
         long own = Objects.requireNonNull(BearerKey.parse(admin.profile().key())).hash().high();
         Map<Long, Credential> inForce = agreed(admin, AdminClient::credentials).stream()

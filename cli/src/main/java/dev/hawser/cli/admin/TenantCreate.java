@@ -1,11 +1,11 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.Limits;
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.text.NotText;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.TenantInfo;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

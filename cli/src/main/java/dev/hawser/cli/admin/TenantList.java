@@ -1,8 +1,8 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.TenantInfo;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.TenantInfo;
 import java.util.List;
 import picocli.CommandLine.Command;
 

@@ -1,6 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.Change;
+import dev.hawser.directory.records.Change;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

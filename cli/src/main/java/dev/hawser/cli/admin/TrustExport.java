@@ -1,6 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.node.TrustFolder;
+import dev.hawser.node.config.TrustFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

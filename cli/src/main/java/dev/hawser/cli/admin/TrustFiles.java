@@ -1,13 +1,13 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.TrustFolder;
-import dev.hawser.node.admin.DirectoryView;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.node.pki.Revocations;
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.Revocations;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.node.config.TrustFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.Placement;
-import dev.hawser.node.admin.DirectoryView;
-import dev.hawser.node.admin.Names;
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.topology.Placement;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

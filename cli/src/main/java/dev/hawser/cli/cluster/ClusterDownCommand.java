@@ -1,6 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.support.HawserCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,12 +2,12 @@ package dev.hawser.cli.cluster;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Json;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Json;
 import dev.hawser.client.files.PrivateFiles;
-import dev.hawser.node.Bundle;
-import dev.hawser.node.NodeConfig;
-import dev.hawser.node.admin.Names;
+import dev.hawser.node.config.Bundle;
+import dev.hawser.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

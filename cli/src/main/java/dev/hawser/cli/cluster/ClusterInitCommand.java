@@ -1,13 +1,13 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.ClusterFounder;
-import dev.hawser.node.NodeConfig;
-import dev.hawser.node.pki.AuthorityFile;
+import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.NodeConfig;
 import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;

@@ -1,14 +1,14 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.cli.Terminal;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

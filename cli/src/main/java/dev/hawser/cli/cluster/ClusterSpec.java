@@ -1,7 +1,7 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeSpec;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;

@@ -1,6 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.nio.file.Path;

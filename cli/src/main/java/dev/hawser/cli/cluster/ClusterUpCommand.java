@@ -1,8 +1,8 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.directory.Genesis;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.node.Node;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Folders;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.directory.Genesis;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Folders;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.Shards;
 import java.io.IOException;

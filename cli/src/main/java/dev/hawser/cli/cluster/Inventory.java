@@ -1,12 +1,12 @@
 package dev.hawser.cli.cluster;
 
-import static dev.hawser.cli.CsvFile.require;
+import static dev.hawser.cli.support.CsvFile.require;
 
 import dev.hawser.api.Limits;
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.CsvFile;
-import dev.hawser.cli.Terminal;
-import dev.hawser.directory.NodeSpec;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.CsvFile;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.topology.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Parallel;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Parallel;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.node.ClusterFounder;
-import dev.hawser.node.NodeConfig;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.node.NodeConfig;
+import dev.hawser.node.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;

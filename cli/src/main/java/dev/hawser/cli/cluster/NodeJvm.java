@@ -1,8 +1,7 @@
 package dev.hawser.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.hawser.cli.Main;
-import dev.hawser.engine.Settings;
+import dev.hawser.engine.loop.Settings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +18,8 @@ import java.util.stream.Stream;
 
 /** Shares one machine's memory and cores among the processes of a local cluster. */
 record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
+    /** Starts a node, and marks its process in a command line. */
+    static final String MAIN_CLASS = "dev.hawser.cli.Main";
     private static final long MIB = 1 << 20;
     /** With this heap a node's whole process stays within 128 MiB. */
     private static final long SMALL_HEAP_MIB = 48;
@@ -111,7 +112,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             command.add("-XX:AOTCache=" + cache);
         }
         command.addAll(options);
-        command.add(Main.class.getName());
+        command.add(MAIN_CLASS);
         return command;
     }
 

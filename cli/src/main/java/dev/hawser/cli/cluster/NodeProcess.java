@@ -1,6 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.files.OwnerOnly;
 import java.io.File;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.cli.Json;
-import dev.hawser.node.NodeConfig;
-import dev.hawser.node.NodeThreads;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Json;
 import dev.hawser.node.Supervisor;
+import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.node.runtime.NodeThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.Main;
+import dev.hawser.cli.support.CliException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -52,7 +51,7 @@ final class PidFile {
         String pid = isLocked(path, ALIVE) ? Files.readString(path).strip() : "";
         return pid.matches("[0-9]{1,18}")
                 ? ProcessHandle.of(Long.parseLong(pid)).filter(process -> process.info().commandLine()
-                        .map(line -> line.contains(Main.class.getName())).orElse(false))
+                        .map(line -> line.contains(NodeJvm.MAIN_CLASS)).orElse(false))
                 : Optional.empty();
     }
 

@@ -1,7 +1,7 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.directory.NodeSpec;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.topology.NodeSpec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

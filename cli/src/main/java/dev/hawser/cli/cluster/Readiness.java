@@ -1,10 +1,10 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.CliException;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
-import dev.hawser.node.admin.AdminClient;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

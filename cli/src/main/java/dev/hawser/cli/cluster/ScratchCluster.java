@@ -1,6 +1,6 @@
 package dev.hawser.cli.cluster;
 
-import dev.hawser.cli.Folders;
+import dev.hawser.cli.support.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

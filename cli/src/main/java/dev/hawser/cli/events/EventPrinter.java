@@ -1,7 +1,7 @@
 package dev.hawser.cli.events;
 
 import dev.hawser.api.StoredEvent;
-import dev.hawser.cli.Terminal;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.node.http.EventJson.Breaks;
 import java.nio.ByteBuffer;

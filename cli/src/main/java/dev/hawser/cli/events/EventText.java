@@ -3,7 +3,7 @@ package dev.hawser.cli.events;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.cli.Terminal;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.wire.WireReader;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

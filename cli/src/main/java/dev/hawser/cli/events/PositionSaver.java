@@ -2,7 +2,7 @@ package dev.hawser.cli.events;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.VersionConflictException;
 import dev.hawser.client.feed.Positions;

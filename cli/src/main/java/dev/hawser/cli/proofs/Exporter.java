@@ -1,11 +1,11 @@
 package dev.hawser.cli.proofs;
 
+import dev.hawser.admin.Answers;
+import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.Reply;
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
-import dev.hawser.node.admin.Answers;
-import dev.hawser.node.proofs.ProofCalls;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.ExportPage;

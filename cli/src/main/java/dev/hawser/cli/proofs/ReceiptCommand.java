@@ -1,7 +1,7 @@
 package dev.hawser.cli.proofs;
 
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.proof.Receipt;

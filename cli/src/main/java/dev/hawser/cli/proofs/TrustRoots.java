@@ -1,9 +1,9 @@
 package dev.hawser.cli.proofs;
 
-import dev.hawser.cli.CliException;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
-import dev.hawser.directory.Genesis;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;

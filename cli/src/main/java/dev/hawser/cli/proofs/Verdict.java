@@ -3,7 +3,7 @@ package dev.hawser.cli.proofs;
 import dev.hawser.api.Retirements;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.TrustRoot;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Claim;
 import java.util.ArrayList;
 import java.util.List;

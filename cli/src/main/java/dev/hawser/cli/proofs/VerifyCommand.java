@@ -1,9 +1,9 @@
 package dev.hawser.cli.proofs;
 
 import dev.hawser.api.StoredEvent;
-import dev.hawser.cli.CliException;
-import dev.hawser.cli.HawserCommand;
-import dev.hawser.cli.Terminal;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.node.http.EventJson;
 import dev.hawser.proof.ExportChecker;
 import dev.hawser.proof.ExportFile;

@@ -3,10 +3,10 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.SettingsFile;
-import dev.hawser.node.pki.Authority;
-import dev.hawser.node.pki.AuthorityFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

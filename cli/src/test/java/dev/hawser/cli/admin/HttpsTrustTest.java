@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import dev.hawser.cli.JdkHttps;
+import dev.hawser.cli.support.JdkHttps;
 import dev.hawser.transport.TlsKey;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.admin.DirectoryMark;
+import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Lease;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
-import dev.hawser.node.admin.DirectoryMark;
-import dev.hawser.node.admin.DirectoryView;
 import dev.hawser.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.pki.Authority;
 import dev.hawser.client.Profile;
-import dev.hawser.node.pki.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,11 +2,11 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hawser.directory.NodeEntry;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.NodeState;
-import dev.hawser.directory.Placement;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -6,12 +6,12 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.pools.Payer;
 import dev.hawser.client.HawserClient;
-import dev.hawser.directory.Credential;
 import dev.hawser.directory.Directory;
-import dev.hawser.node.Node;
-import dev.hawser.node.NodeThreads;
-import dev.hawser.node.PayerRules;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.node.runtime.NodeContext;
+import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.node.runtime.PayerRules;
 import dev.hawser.transport.HandshakeBudget;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.Channel;
@@ -34,13 +34,13 @@ public final class HttpServer implements AutoCloseable {
 
     private final HandshakeBudget handshakes = new HandshakeBudget();
     private final Set<Channel> open = ConcurrentHashMap.newKeySet();
-    private final Node node;
+    private final NodeContext node;
     private final Channel listening;
     private @Nullable HttpApi api;
     private @Nullable NodeKeys keys;
     private @Nullable SslContext tls;
 
-    public HttpServer(Node node) throws IOException {
+    public HttpServer(NodeContext node) throws IOException {
         this.node = node;
         listening = Sockets.listen(node.threads().network(), "HTTPS", node.config().listenHttp(),
                 new ChannelInitializer<>() {
@@ -86,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
         return tls;
     }
 
-    static HttpApi assemble(Node node) {
+    static HttpApi assemble(NodeContext node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
         Forwarder forwarder = new Forwarder(node::handle, (request, reply) -> {
             if (node.isKeyRetired()) {

@@ -5,11 +5,11 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.pools.Pool;
 import dev.hawser.api.pools.Pools;
 import dev.hawser.api.pools.Resource;
-import dev.hawser.engine.Counters;
 import dev.hawser.engine.NodeReport;
-import dev.hawser.node.Latencies;
-import dev.hawser.node.Node;
-import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.node.runtime.Latencies;
+import dev.hawser.node.runtime.NodeContext;
+import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.quorum.Standing;
 import dev.hawser.transport.Refusal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -40,7 +40,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(Node node, NodeReport report, HttpApi api, long forwarded) {
+    static Response scrape(NodeContext node, NodeReport report, HttpApi api, long forwarded) {
         Metrics metrics = new Metrics();
         metrics.work(node.engine().counters());
         metrics.latencies(node.latencies());
@@ -76,7 +76,7 @@ final class Metrics {
         histogram("loop_turn_seconds", "Turns of the engine's thread, during which every shard waits.", of.loopTurns());
     }
 
-    private void rejections(Node node, NodeReport report) {
+    private void rejections(NodeContext node, NodeReport report) {
         // Every reason is present from the start, so that an alert sees its first increase.
         counter("frames_rejected", "Peers' frames rejected.", Stream.of(Rejection.values()).collect(Collectors
                 .toMap(reason -> Labels.of("reason", reason.code()), node.engine().counters().rejections()::total)));
@@ -102,7 +102,7 @@ final class Metrics {
                 (double) replicas.stream().mapToLong(replica -> replica.last() - replica.committed().index()).sum());
     }
 
-    private void health(Node node, NodeReport report) {
+    private void health(NodeContext node, NodeReport report) {
         gauge("node_id", "This node's id.", report.node());
         gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(report) == null ? 1 : 0);
         gauge("client_port_reachable", "0 if most of this node's peers get no answer from its client port.",

@@ -2,7 +2,7 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.engine.NodeReport;
-import dev.hawser.node.Node;
+import dev.hawser.node.runtime.NodeContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -17,7 +17,7 @@ final class Monitoring {
     private final Recent<NodeReport> report;
     private final Recent<Response> metrics;
 
-    Monitoring(Node node, HttpApi api, LongSupplier forwarded) {
+    Monitoring(NodeContext node, HttpApi api, LongSupplier forwarded) {
         report = new Recent<>(() -> node.engine().report().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE,
                         "the node's engine is stuck, or has stopped after a disk failure; see its log"))));

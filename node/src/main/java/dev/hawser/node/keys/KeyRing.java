@@ -1,10 +1,10 @@
 package dev.hawser.node.keys;
 
+import dev.hawser.admin.pki.PublicKeys;
+import dev.hawser.admin.pki.SecretKeys;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
-import dev.hawser.directory.IssuedKey;
-import dev.hawser.node.pki.PublicKeys;
-import dev.hawser.node.pki.SecretKeys;
+import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.transport.Der;

@@ -13,7 +13,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.node.Await;
 import dev.hawser.node.http.HttpCluster.Answer;
-import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.peer.gate.Rejection;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;

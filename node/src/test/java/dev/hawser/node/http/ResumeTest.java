@@ -12,7 +12,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
-import dev.hawser.directory.Access;
+import dev.hawser.directory.records.Access;
 import dev.hawser.node.http.HttpCluster.Answer;
 import java.io.IOException;
 import java.net.http.HttpRequest;

@@ -1,10 +1,10 @@
 package dev.hawser.protocol.log;
 
-import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 

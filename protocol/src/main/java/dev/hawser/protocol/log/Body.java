@@ -1,6 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 

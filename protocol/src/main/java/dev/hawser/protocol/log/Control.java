@@ -3,6 +3,7 @@ package dev.hawser.protocol.log;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.wire.WireReader;

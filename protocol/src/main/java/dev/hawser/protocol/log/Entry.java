@@ -2,6 +2,7 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 

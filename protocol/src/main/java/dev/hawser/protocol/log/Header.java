@@ -4,6 +4,8 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 

@@ -1,6 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Promise;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 

@@ -2,10 +2,10 @@ package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Control;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Claim;
 import dev.hawser.wire.MalformedException;

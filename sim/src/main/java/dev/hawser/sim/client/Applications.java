@@ -2,7 +2,7 @@ package dev.hawser.sim.client;
 
 import dev.hawser.api.Retirements;
 import dev.hawser.directory.Directory;
-import dev.hawser.sim.check.Confinement;
+import dev.hawser.sim.checks.Confinement;
 import dev.hawser.sim.world.World;
 import java.util.List;
 

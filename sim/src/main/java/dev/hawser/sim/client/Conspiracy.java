@@ -4,9 +4,9 @@ import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.directory.Change;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.sim.act.Operator;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;

@@ -4,8 +4,8 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 
 import dev.hawser.api.Lease;
 import dev.hawser.directory.Directory;
-import dev.hawser.directory.Placement;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;

@@ -5,7 +5,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.directory.Placement;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;

@@ -1,17 +1,17 @@
 package dev.hawser.sim.hostile;
 
 import dev.hawser.api.Event;
-import dev.hawser.directory.Tenant;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Frame;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;

@@ -1,8 +1,8 @@
 package dev.hawser.sim.hostile;
 
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Rejections;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Rejections;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;

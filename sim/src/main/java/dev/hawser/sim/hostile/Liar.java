@@ -3,10 +3,10 @@ package dev.hawser.sim.hostile;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;

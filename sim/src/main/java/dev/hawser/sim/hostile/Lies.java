@@ -1,10 +1,10 @@
 package dev.hawser.sim.hostile;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;

@@ -1,10 +1,12 @@
 package dev.hawser.sim.world;
 
-import dev.hawser.protocol.gate.Peer;
-import dev.hawser.protocol.gate.Rejection;
-import dev.hawser.protocol.gate.Rejections;
-import dev.hawser.protocol.message.Frame;
-import dev.hawser.protocol.message.Message;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Rejections;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static dev.hawser.sim.world.Scheduler.MILLI;
 
 /** The links between processes, as the transport keeps them, and all that can go wrong on the way. */
 public final class Network {

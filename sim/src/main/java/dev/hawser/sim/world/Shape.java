@@ -3,7 +3,7 @@ package dev.hawser.sim.world;
 import static dev.hawser.sim.world.Scheduler.MICRO;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
-import dev.hawser.engine.Settings;
+import dev.hawser.engine.loop.Settings;
 
 /**
  * The cluster and the hardware of one simulation.

@@ -1,8 +1,8 @@
 package dev.hawser.sim.world;
 
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.Promise;

@@ -2,9 +2,9 @@ package dev.hawser.sim.world;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.protocol.gate.Peer;
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.message.Message;
 import dev.hawser.transport.Identity;
 
 /** Sees what happens in a simulation, as it happens. */

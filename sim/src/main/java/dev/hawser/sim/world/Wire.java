@@ -3,7 +3,7 @@ package dev.hawser.sim.world;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
-import dev.hawser.protocol.gate.Peer;
+import dev.hawser.peer.gate.Peer;
 import java.util.ArrayDeque;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Pools;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.consensus.Replica;
-import dev.hawser.directory.Topology;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.hawser.storage.index;
 
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.List;

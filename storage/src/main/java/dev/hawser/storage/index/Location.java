@@ -1,7 +1,7 @@
 package dev.hawser.storage.index;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Position;
+import dev.hawser.protocol.ids.Position;
 
 /**
  * Where an entry is stored, and what it must be.

@@ -1,9 +1,9 @@
 package dev.hawser.storage.index;
 
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Id128;
-import dev.hawser.protocol.log.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;

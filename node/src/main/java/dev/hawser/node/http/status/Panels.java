@@ -1,11 +1,11 @@
 package dev.hawser.node.http.status;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
+import dev.hawser.admin.ShardStatus;
 import dev.hawser.api.KeyRank;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Names;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.admin.ReplicaStatus;
-import dev.hawser.node.admin.ShardStatus;
 import dev.hawser.protocol.Shards;
 import java.util.ArrayList;
 import java.util.Collection;

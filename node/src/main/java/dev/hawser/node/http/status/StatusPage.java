@@ -1,8 +1,8 @@
 package dev.hawser.node.http.status;
 
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.Finding;
-import dev.hawser.node.admin.ShardStatus;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Finding;
+import dev.hawser.admin.ShardStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

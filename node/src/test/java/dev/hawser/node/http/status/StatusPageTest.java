@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.hawser.node.admin.ClusterStatus;
+import dev.hawser.admin.ClusterStatus;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

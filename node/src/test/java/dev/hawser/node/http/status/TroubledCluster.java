@@ -1,17 +1,17 @@
 package dev.hawser.node.http.status;
 
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.api.KeyRank;
-import dev.hawser.directory.AuthorityKey;
-import dev.hawser.directory.Genesis;
-import dev.hawser.directory.NodeSpec;
-import dev.hawser.directory.Placement;
-import dev.hawser.directory.Topology;
-import dev.hawser.node.admin.ClusterStatus;
-import dev.hawser.node.admin.DirectoryView;
-import dev.hawser.node.admin.NodeStatus;
-import dev.hawser.node.admin.ReplicaStatus;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.SigningKey;
-import dev.hawser.protocol.log.Id128;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Roster;
 import dev.hawser.protocol.quorum.Standing;
 import java.security.SecureRandom;

@@ -1,0 +1,181 @@
+package dev.hawser.admin;
+
+import dev.hawser.client.HawserClient;
+import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The calling side of {@code AdminOperations}. It works over any client that has an admin credential. */
+public final class AdminClient {
+    public static final String STATUS = "status";
+    public static final String DIRECTORY = "directory";
+    public static final String VERSION = "directory-version";
+    public static final String MARK = "directory-mark";
+    public static final String GENESIS = "genesis";
+    public static final String ORDER = "order";
+    public static final String OUTCOME = "outcome";
+    public static final String VOUCH = "vouch";
+    public static final String ANNOUNCE = "announce";
+    public static final String TENANTS = "tenants";
+    public static final String CREDENTIALS = "credentials";
+    public static final String AUDIT = "audit";
+    public static final String GRANTS = "grants";
+    public static final String READMIT = "readmit";
+    private static final long ELECTION_MILLIS = 500;
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    /** A first call to each node takes a handshake, and they share one thread. */
+    private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(20);
+
+    private final HawserClient client;
+
+    public AdminClient(HawserClient client) {
+        this.client = client;
+    }
+
+    /** Asks every node for its report. It fails only if no node gives the directory. */
+    public CompletableFuture<ClusterStatus> status() {
+        return directory().thenCompose(this::statusAt).thenCompose(this::lookAgain);
+    }
+
+    /** Reports are of different moments, so a shard whose leader changed between two of them seems to have none. */
+    public CompletableFuture<ClusterStatus> lookAgain(ClusterStatus first) {
+        Set<Integer> nodes = first.nodesOfLeaderlessShards();
+        if (nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(first);
+        }
+        return CompletableFuture
+                .supplyAsync(() -> nodes, CompletableFuture.delayedExecutor(ELECTION_MILLIS, TimeUnit.MILLISECONDS))
+                .thenCompose(this::reports).thenApply(later -> first.withSecondLook(later.given()));
+    }
+
+    /** For polling: it asks each node once, and fetches the directory only if that has changed since {@code known}. */
+    public CompletableFuture<ClusterStatus> statusAfter(DirectoryView known) {
+        return new DirectoryPoll(this).take(known, Set.of()).thenCompose(poll -> statusAt(poll.view()));
+    }
+
+    /** Asks the nodes that this directory names. */
+    public CompletableFuture<ClusterStatus> statusAt(DirectoryView view) {
+        return reports(view.topology().members().stream().map(NodeEntry::id).toList())
+                .thenApply(answers -> new ClusterStatus(view, answers.given(), answers.failed()));
+    }
+
+    public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
+        HawserClient brief = patientFor(nodes);
+        return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApplyAsync(bytes -> {
+            NodeStatus report = WireReader.leading(bytes, NodeStatus::read);
+            WireReader.require(report.node() == node, "it reports as another node");
+            return report;
+        }));
+    }
+
+    /** The directory version that each node has. */
+    public CompletableFuture<Answers<Long>> versions(Collection<Integer> nodes) {
+        return callEach(nodes, VERSION, bytes -> WireReader.leading(bytes, WireReader::number));
+    }
+
+    /** Runs an operation that takes no input on all the nodes at once. */
+    public <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation,
+            Function<byte[], T> decode) {
+        HawserClient brief = patientFor(nodes);
+        return Answers.of(nodes, node -> brief.callAsync(node, operation, new byte[0]).thenApply(decode));
+    }
+
+    private HawserClient patientFor(Collection<Integer> nodes) {
+        return client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+    }
+
+    /** The latest directory that two nodes give, or failing that one. It needs no quorum. */
+    public CompletableFuture<DirectoryView> directory() {
+        return new DirectoryPoll(this).take(null, Set.of()).thenApply(DirectoryPoll.Result::view);
+    }
+
+    /** At one node, or with 0 at any. */
+    CompletableFuture<DirectoryView> directoryAt(int node) {
+        return (node == 0 ? client : client.withTimeout(PATIENCE)).callAsync(node, DIRECTORY, new byte[0])
+                .thenApply(bytes -> WireReader.leading(bytes, DirectoryView::read));
+    }
+
+    /** At one node, or with 0 at any. */
+    public CompletableFuture<DirectoryMark> mark(int node) {
+        return client.withTimeout(PATIENCE).callAsync(node, MARK, new byte[0])
+                .thenApply(bytes -> WireReader.leading(bytes, DirectoryMark::read));
+    }
+
+    public Genesis genesis() {
+        return Genesis.decode(client.call(0, GENESIS, new byte[0]));
+    }
+
+    /** Submits a signed order to the directory's leader. It is safe to repeat. Only {@link #outcome} tells the result. */
+    public void order(byte[] record) {
+        client.call(0, ORDER, record);
+    }
+
+    /** Submits a small order with no credential, as a locked-out operator must, and returns its index. */
+    public long readmit(byte[] record) {
+        return WireReader.leading(client.withKey("").call(0, READMIT, record), WireReader::number);
+    }
+
+    /** Submits an order at each of these nodes, of which only the directory's leader will take it. */
+    public CompletableFuture<Answers<byte[]>> offer(Collection<Integer> nodes, byte[] record) {
+        HawserClient brief = patientFor(nodes);
+        return Answers.of(nodes, node -> brief.callAsync(node, ORDER, record));
+    }
+
+    /** What a node's directory shows of an order. It fails if the node has not applied the order after a short wait. */
+    public CompletableFuture<Outcome> outcome(int node, Id128 order) {
+        return client.withTimeout(PATIENCE).callAsync(node, OUTCOME, order.write(new WireWriter()).toBytes())
+                .thenApply(bytes -> WireReader.leading(bytes, Outcome::read));
+    }
+
+    /** Writes to a node's log who is about to do what to it. */
+    public void announce(int node, String actor, String action) {
+        client.call(node, ANNOUNCE, new WireWriter().string(actor).string(action).toBytes());
+    }
+
+    /** Returns how many of the node's replicas it applied to. */
+    public int vouch(Vouch vouch) {
+        WireWriter out = new WireWriter();
+        vouch.write(out);
+        return Integer.parseInt(new String(client.call(vouch.node(), VOUCH, out.toBytes()), StandardCharsets.US_ASCII));
+    }
+
+    /** By name. */
+    public List<TenantInfo> tenants(int node) {
+        return list(node, TENANTS, TenantInfo::read).stream().sorted(Comparator.comparing(TenantInfo::name)).toList();
+    }
+
+    /** By name, and without the halves of their hashes that are not their names. */
+    public List<Credential> credentials(int node) {
+        return list(node, CREDENTIALS, Credential::read).stream()
+                .sorted(Comparator.comparing(Credential::id, Long::compareUnsigned)).toList();
+    }
+
+    /** Oldest first. */
+    public List<Outcome> audit(int node) {
+        return list(node, AUDIT, Outcome::read);
+    }
+
+    /** Oldest first. */
+    public List<Grant> grants(int node) {
+        return list(node, GRANTS, Grant::read);
+    }
+
+    private <T> List<T> list(int node, String operation, Function<WireReader, T> readItem) {
+        return Listings.fetch(request -> client.call(node, operation, request), readItem);
+    }
+}

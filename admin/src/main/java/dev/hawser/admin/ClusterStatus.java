@@ -1,0 +1,140 @@
+package dev.hawser.admin;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/** The directory and every node's report, gathered at about one time. */
+public final class ClusterStatus {
+    private final DirectoryView directory;
+    private final Map<Integer, NodeStatus> reports;
+    private final Map<Integer, String> silent;
+    private final List<ShardStatus> shards;
+
+    /** {@code silent} holds the reason for each node that gave no report. */
+    public ClusterStatus(DirectoryView directory, Map<Integer, NodeStatus> reports, Map<Integer, String> silent) {
+        this.directory = directory;
+        this.reports = new TreeMap<>(reports);
+        this.silent = new TreeMap<>(silent);
+        Topology topology = directory.topology();
+        shards = topology.shards().mapToObj(shard -> new ShardStatus(shard, topology.placement(shard), new TreeMap<>()))
+                .toList();
+        enter(reports, _ -> true);
+    }
+
+    private void enter(Map<Integer, NodeStatus> told, IntPredicate wantedShards) {
+        Topology topology = topology();
+        told.forEach((node, report) -> report.replicas().stream()
+                .filter(replica -> topology.hasShard(replica.shard()) && wantedShards.test(replica.shard())
+                        && topology.placement(replica.shard()).hosts(node))
+                .forEach(replica -> shard(replica.shard()).replicas().put(node, replica)));
+    }
+
+    Set<Integer> nodesOfLeaderlessShards() {
+        return shards.stream().filter(ShardStatus::lacksOnlyALeader)
+                .flatMap(shard -> shard.replicas().keySet().stream()).collect(Collectors.toSet());
+    }
+
+    /** Takes later reports for the shards that lacked only a leader. The others have been seen to serve. */
+    ClusterStatus withSecondLook(Map<Integer, NodeStatus> later) {
+        ClusterStatus second = new ClusterStatus(directory, reports, silent);
+        second.enter(later, id -> shard(id).lacksOnlyALeader());
+        return second;
+    }
+
+    public DirectoryView directory() {
+        return directory;
+    }
+
+    public Topology topology() {
+        return directory.topology();
+    }
+
+    /** By node, for those that answered. */
+    public Map<Integer, NodeStatus> reports() {
+        return Collections.unmodifiableMap(reports);
+    }
+
+    /** Why each of the other nodes did not. Removed nodes are not asked. */
+    public Map<Integer, String> silent() {
+        return Collections.unmodifiableMap(silent);
+    }
+
+    boolean hasFullDisk(int node) {
+        NodeStatus report = reports.get(node);
+        return report != null && report.diskFull();
+    }
+
+    /** Whether most of the node's shard peers that answered have a working link to it. */
+    boolean isHeardByPeers(int node) {
+        List<NodeStatus> peers = topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
+                .toList();
+        return 2 * peers.stream().filter(peer -> !peer.unreachable().contains(node)).count() > peers.size();
+    }
+
+    public ShardStatus shard(int id) {
+        return shards.get(Shards.ordinal(id));
+    }
+
+    /** Tenants' shards, by id. */
+    public List<ShardStatus> shards() {
+        return shards.subList(1, shards.size());
+    }
+
+    /** The directory's shard, then the others. */
+    public List<ShardStatus> allShards() {
+        return shards;
+    }
+
+    /** The CPU time of the processes that answered, each counted once. */
+    public long cpuNanos() {
+        return reports.values().stream().collect(Collectors.toMap(NodeStatus::process, NodeStatus::cpuNanos, Math::max))
+                .values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** One of up, catching_up, down, draining, drained, absent and removed. */
+    public String state(int node) {
+        NodeStatus report = reports.get(node);
+        return switch (topology().node(node).state()) {
+            case REMOVED -> "removed";
+            case ABSENT -> "absent";
+            case DRAINING -> topology().hostedShards(node).isEmpty() ? "drained" : "draining";
+            case ACTIVE -> {
+                if (report == null) {
+                    yield "down";
+                }
+                yield report.replicas().stream().allMatch(ReplicaStatus::sure) ? "up" : "catching_up";
+            }
+        };
+    }
+
+    /** The shards that count on one of these nodes, and would have no sure majority without them all. */
+    public List<Integer> shardsNeeding(Set<Integer> nodes) {
+        return shards.stream().filter(shard -> shard.electorates().stream()
+                .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(nodes))
+                .map(ShardStatus::id).toList();
+    }
+
+    /** The shards whose logs have yet to commit the retirement of an old key of one of these nodes. */
+    public List<Integer> shardsHonouringOldKeys(IntPredicate nodes) {
+        return shards.stream().filter(shard -> shard.roster().members().stream().anyMatch(member -> {
+            int node = member.node();
+            // A node's first key is of epoch 1, so a floor up to there retires nothing.
+            return nodes.test(node) && topology().hasNode(node) && !topology().node(node).removed()
+                    && topology().node(node).keyFloor() > Math.max(member.keyFloor(), KeyRank.of(0, 1));
+        })).map(ShardStatus::id).toList();
+    }
+
+    /** What is wrong or under way, the gravest first. */
+    public List<Finding> findings() {
+        return new Diagnosis(this).findings();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.hawser.admin;
+
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What one node says of itself.
+ *
+ * @param boot the nonce of this start, which an operator vouches for
+ * @param process the same for nodes that share a process, and so share {@code cpuNanos}
+ * @param unreachable the shard peers that it has no working link to
+ * @param rejected frames and connections refused, by reason
+ * @param rejectedFrom frames refused, by the node that sent them and then by reason
+ */
+public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
+        long electionsWon, boolean diskFull, List<Integer> unreachable,
+        Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
+        List<ReplicaStatus> replicas) {
+    private static final int MANY = 1 << 20;
+
+    /** Leaves out of some counts by reason those that any healthy cluster has. */
+    public static Map<String, Long> withoutRoutine(Map<String, Long> rejected) {
+        Map<String, Long> rest = new TreeMap<>(rejected);
+        Stream.of(Rejection.values()).filter(Rejection::isRoutine).map(Rejection::code).forEach(rest::remove);
+        return rest;
+    }
+
+    public byte[] encode() {
+        return new WireWriter().number(node).i64(boot).number(keyRank).number(directoryVersion).i64(process)
+                .number(cpuNanos).number(electionsWon).bool(diskFull).numbers(unreachable)
+                .list(List.copyOf(rejected.entrySet()), NodeStatus::writeCount)
+                .list(List.copyOf(rejectedFrom.entrySet()),
+                        (each, to) -> to.number(each.getKey()).list(List.copyOf(each.getValue().entrySet()),
+                                NodeStatus::writeCount))
+                .list(alarms, (alarm, to) -> to.string(alarm)).list(replicas, ReplicaStatus::write).toBytes();
+    }
+
+    static NodeStatus read(WireReader in) {
+        return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
+                in.number(), in.bool(), in.numbers(MANY),
+                counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
+                in.list(MANY, ReplicaStatus::read));
+    }
+
+    private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {
+        out.string(count.getKey()).number(count.getValue());
+    }
+
+    private static Map<String, Long> counts(WireReader in) {
+        return map(in, WireReader::string, WireReader::number);
+    }
+
+    private static <K, V> Map<K, V> map(WireReader in, Function<WireReader, K> readKey,
+            Function<WireReader, V> readValue) {
+        return in.list(MANY, from -> Map.entry(readKey.apply(from), readValue.apply(from))).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.admin;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Why a shard takes no writes, and what brings it back. Shards that are down for the same reason have equal outages.
+ *
+ * @param missing members that did not answer
+ * @param unsure members that have restarted, and cannot tell whether their disks are old copies
+ * @param blank members that know they have lost data
+ * @param lacking how many more sure members a majority takes
+ * @param full members whose disks are full, if no majority is lacking and yet too few have room
+ * @param silentLeader a leader that its members hear and that did not answer here, or 0
+ */
+record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure, List<Integer> blank, int lacking,
+        List<Integer> full, int silentLeader) {
+    static Outage of(ClusterStatus status, ShardStatus shard) {
+        Outage worst = despiteAMajority(status, shard);
+        for (List<Integer> voters : shard.electorates()) {
+            Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
+                    Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isSure).count(), List.of(), 0);
+            for (int node : voters.stream().sorted().toList()) {
+                ReplicaStatus replica = shard.replicas().get(node);
+                if (replica == null) {
+                    boolean gone = status.topology().hasNode(node) && status.topology().node(node).removed();
+                    (gone ? outage.removed : outage.missing).add(node);
+                } else if (!replica.sure()) {
+                    (replica.standing() == Standing.BLANK ? outage.blank : outage.unsure).add(node);
+                }
+            }
+            worst = outage.lacking > worst.lacking ? outage : worst;
+        }
+        return worst;
+    }
+
+    private static Outage despiteAMajority(ClusterStatus status, ShardStatus shard) {
+        List<Integer> full = shard.replicas().keySet().stream().filter(status::hasFullDisk).toList();
+        boolean tooFull = !shard.survivesWithout(Set.copyOf(full));
+        return new Outage(List.of(), List.of(), List.of(), List.of(), 0, tooFull ? full : List.of(),
+                tooFull || shard.replicas().containsKey(shard.leader()) ? 0 : shard.leader());
+    }
+
+    String cause() {
+        if (!full.isEmpty()) {
+            return "the disk is full on " + Names.nodes(full);
+        }
+        if (silentLeader != 0) {
+            return "led by node " + silentLeader + ", which does not answer clients";
+        }
+        if (lacking == 0) {
+            return "a majority is up, but has no leader that can commit";
+        }
+        List<String> causes = new ArrayList<>();
+        describe(causes, "no answer from ", missing, "");
+        describe(causes, "", removed, " removed");
+        describe(causes, "", unsure, " restarted and unsure");
+        describe(causes, "data lost on ", blank, "");
+        return String.join("; ", causes);
+    }
+
+    String advice() {
+        if (!full.isEmpty()) {
+            return "Make room there, and writes resume by themselves.";
+        }
+        if (silentLeader != 0) {
+            return "If its peers cannot reach its client port either, another member takes over in seconds."
+                    + " Otherwise check the network from here.";
+        }
+        if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unsure.size() >= lacking)) {
+            return "An election should end this in seconds. If it does not, check the network between the members.";
+        }
+        String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
+        String otherwise = missing.isEmpty() ? "If" : "Failing that, and if";
+        if (unsure.size() >= lacking) {
+            return start + otherwise + " no disk of " + Names.nodes(unsure)
+                    + " was restored from a copy, run `hawser node vouch " + Names.arguments(unsure) + "`.";
+        }
+        if (unsure.size() + blank.size() >= lacking) {
+            return start + "Put back the disks of " + Names.nodes(blank) + " if you can. To go on without what they"
+                    + " held, which may include acknowledged events, run `hawser node vouch --accept-loss "
+                    + Names.arguments(blank) + "`.";
+        }
+        return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();
+    }
+
+    private static void describe(List<String> into, String before, List<Integer> nodes, String after) {
+        if (!nodes.isEmpty()) {
+            into.add(before + Names.nodes(nodes) + after);
+        }
+    }
+}

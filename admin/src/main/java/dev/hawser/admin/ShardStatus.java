@@ -1,0 +1,72 @@
+package dev.hawser.admin;
+
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One shard, from the reports of the nodes that hold it.
+ *
+ * @param replicas by node; a node that did not answer, or has no replica yet, is left out
+ */
+public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatus> replicas) {
+    /** The newest roster that two replicas have committed, or the directory's settled one if that is newer. */
+    public Roster roster() {
+        List<Roster> newestFirst = replicas.values().stream()
+                .sorted(Comparator.comparingLong(ReplicaStatus::commit).reversed()).map(ReplicaStatus::roster).toList();
+        return (placement.hosts().size() == 1 ? newestFirst.stream().findFirst() : Answers.repeated(newestFirst))
+                .filter(roster -> roster.generation() >= placement.settled())
+                .orElseGet(() -> Roster.founding(placement.current()));
+    }
+
+    public List<Integer> members() {
+        return roster().voters();
+    }
+
+    /** The sets that each need a majority: one, or two in the middle of a move. */
+    public List<List<Integer>> electorates() {
+        Roster roster = roster();
+        return roster.joint() ? List.of(roster.voters(), roster.incoming()) : List.of(roster.voters());
+    }
+
+    public long term() {
+        return replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+    }
+
+    /** The leader of the newest term, if a sure replica sees it at work; otherwise 0. */
+    public int leader() {
+        long term = term();
+        return replicas.values().stream().filter(each -> each.term() == term && each.standing() == Standing.SURE)
+                .mapToInt(ReplicaStatus::leader).max().orElse(0);
+    }
+
+    public long commit() {
+        return replicas.values().stream().mapToLong(ReplicaStatus::commit).max().orElse(0);
+    }
+
+    /** Whether a sure majority answered, and so did a leader whose appends can commit. */
+    public boolean serving() {
+        ReplicaStatus leader = replicas.get(leader());
+        return leader != null && leader.writable() && survivesWithout(Set.of());
+    }
+
+    boolean lacksOnlyALeader() {
+        return !serving() && survivesWithout(Set.of());
+    }
+
+    /** Whether a majority of sure members, of those that answered, is left without these nodes. */
+    public boolean survivesWithout(Set<Integer> nodes) {
+        return electorates().stream().allMatch(voters -> voters.stream()
+                .filter(node -> !nodes.contains(node) && isSure(node)).count() >= Shards.majority(voters.size()));
+    }
+
+    public boolean isSure(int node) {
+        ReplicaStatus replica = replicas.get(node);
+        return replica != null && replica.sure();
+    }
+}

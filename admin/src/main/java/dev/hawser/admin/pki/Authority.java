@@ -1,0 +1,108 @@
+package dev.hawser.admin.pki;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.transport.Addresses;
+import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.TlsKey;
+import dev.hawser.transport.Trust;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * One epoch of a cluster's root of trust: an Ed25519 key for enrolments and orders, and a P-256 certificate authority.
+ * Its secrets live only in the {@link AuthorityFile}.
+ *
+ * @param crossChain this CA certified by the one before it, that one by its predecessor, and so on, so that whoever
+ *     trusts an earlier authority accepts this one's nodes
+ */
+public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509Certificate ca,
+        List<X509Certificate> crossChain) {
+    /** The longest that common HTTPS clients accept from a private authority. */
+    public static final Duration NODE_CERTIFICATE_LIFE = Duration.ofDays(820);
+
+    public static Authority create() {
+        return generate(0);
+    }
+
+    private static Authority generate(int epoch) {
+        KeyPair pair = SecretKeys.tlsPair();
+        SigningKey signingKey = SigningKey.generate(SecretKeys.RANDOM);
+        // Naming the Ed25519 key makes ca.pem a trust root for offline proofs as well.
+        X500Principal name = new X500Principal(
+                "CN=Hawser authority " + epoch + ",OU=" + signingKey.publicKey().bits());
+        return new Authority(epoch, signingKey, pair.getPrivate(), Certificates.root(name, pair), List.of());
+    }
+
+    /** A new authority to succeed this one. */
+    public Authority next() {
+        Authority next = generate(epoch + 1);
+        List<X509Certificate> chain = Stream.concat(Stream.of(Certificates.cross(this, next.ca)), crossChain.stream())
+                .limit(Trust.MAX_CHAIN - 1).toList();
+        return new Authority(next.epoch, next.signingKey, next.caKey, next.ca, chain);
+    }
+
+    /** Enrols a node's keys. {@code hosts} are the names and addresses at which HTTPS clients reach it. */
+    public IssuedKey issue(Hash cluster, int node, int keyEpoch, PublicKeys keys, Collection<String> hosts) {
+        return issue(cluster, node, keyEpoch, keys, hosts, Instant.now().plus(NODE_CERTIFICATE_LIFE));
+    }
+
+    public IssuedKey issue(Hash cluster, int node, int keyEpoch, PublicKeys keys, Collection<String> hosts,
+            Instant expiry) {
+        long rank = KeyRank.of(epoch, keyEpoch);
+        Identity identity = new Identity(cluster.toString(), Identity.Role.NODE, node, rank);
+        return new IssuedKey(Enrolment.issue(cluster, signingKey, node, rank, keys.signing()),
+                chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream().map(Der::bytes).toList());
+    }
+
+    /** A new certificate for profiles. It opens the client port and nothing else. */
+    public TlsKey issueClient(Hash cluster) {
+        KeyPair pair = SecretKeys.tlsPair();
+        Identity identity = new Identity(cluster.toString(), Identity.Role.CLIENT, 0, KeyRank.of(epoch, 0));
+        return new TlsKey(pair.getPrivate(),
+                chain(Certificates.leaf(this, identity, pair.getPublic(), List.of(), ca.getNotAfter().toInstant())));
+    }
+
+    /** The hosts of a node's addresses, for {@link #issue}. */
+    public static List<String> hostsOf(NodeSpec node) {
+        return Stream.of(node.http(), node.client(), node.peer())
+                .map(address -> Addresses.parse(address).getHostString()).distinct().toList();
+    }
+
+    private List<X509Certificate> chain(X509Certificate leaf) {
+        return Stream.concat(Stream.of(leaf), crossChain.stream()).toList();
+    }
+
+    public Profile.AuthoritySecret secret() {
+        return new Profile.AuthoritySecret(new WireWriter().number(epoch).bytes(signingKey.seed())
+                .bytes(caKey.getEncoded()).bytes(Der.bytes(ca))
+                .list(crossChain, (cross, out) -> out.bytes(Der.bytes(cross))).toBytes());
+    }
+
+    /** Throws {@link MalformedException} if the secret is damaged. */
+    public static Authority of(Profile.AuthoritySecret secret) {
+        return WireReader.whole(secret.bytes(),
+                in -> new Authority(in.smallNumber(), SigningKey.fromSeed(in.bytes()), Der.privateKey(in.bytes()),
+                        Der.certificate(in.bytes()), in.list(Trust.MAX_CHAIN, from -> Der.certificate(from.bytes()))));
+    }
+
+    @Override
+    public String toString() {
+        return "Authority[" + epoch + "]";
+    }
+}

@@ -1,0 +1,18 @@
+package dev.hawser.admin.pki;
+
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.transport.Der;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.security.PublicKey;
+
+/** The public halves of a node's two keys: Ed25519 for seals, and P-256 for TLS. */
+public record PublicKeys(VerifyingKey signing, PublicKey tls) {
+    public byte[] encode() {
+        return signing.write(new WireWriter()).bytes(tls.getEncoded()).toBytes();
+    }
+
+    public static PublicKeys decode(byte[] bytes) {
+        return WireReader.whole(bytes, in -> new PublicKeys(VerifyingKey.read(in), Der.publicKey(in.bytes())));
+    }
+}

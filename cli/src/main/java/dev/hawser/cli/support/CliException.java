@@ -1,0 +1,44 @@
+package dev.hawser.cli.support;
+
+import dev.hawser.api.ErrorCode;
+
+/** Ends a command with one line that names the cause and the fix, and with an exit code. */
+public final class CliException extends RuntimeException {
+    public static final int FAILED = 1;
+    public static final int USAGE = 2;
+    public static final int UNKNOWN = 3;
+
+    private final int exitCode;
+    private final String code;
+
+    private CliException(int exitCode, String code, String message) {
+        super(message);
+        this.exitCode = exitCode;
+        this.code = code;
+    }
+
+    public static CliException failed(String message) {
+        return new CliException(FAILED, "failed", message);
+    }
+
+    public static CliException usage(String message) {
+        return new CliException(USAGE, "bad_usage", message);
+    }
+
+    /** The change may or may not have been made. */
+    public static CliException unknown(String message) {
+        return of(ErrorCode.OUTCOME_UNKNOWN, message);
+    }
+
+    public static CliException of(ErrorCode code, String message) {
+        return new CliException(code == ErrorCode.OUTCOME_UNKNOWN ? UNKNOWN : FAILED, code.code(), message);
+    }
+
+    public int exitCode() {
+        return exitCode;
+    }
+
+    public String code() {
+        return code;
+    }
+}

@@ -1,8 +1,0 @@
-package dev.hawser.cli.torture.history;
-
-public record StreamName(String tenant, String name) {
-    @Override
-    public String toString() {
-        return tenant + "/" + name;
-    }
-}

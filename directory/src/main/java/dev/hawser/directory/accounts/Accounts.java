@@ -1,0 +1,118 @@
+package dev.hawser.directory.accounts;
+
+import static dev.hawser.directory.records.OrderRefusedException.require;
+
+import dev.hawser.api.Limits;
+import dev.hawser.api.ShardRange;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.OrderRefusedException;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.protocol.ids.Id128;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tenants and credentials. One thread edits; any thread reads. */
+public final class Accounts {
+    public final Table<String, Tenant> tenants = new Table<>(Tenant::name);
+    public final Table<Long, Credential> credentials = new Table<>(Credential::id);
+    public final TenantTree tree = new TenantTree();
+    private final int shardCount;
+    /** Most tenants have one shard, and share these. */
+    private final Map<Integer, ShardRange> singleShards = new HashMap<>();
+    private int nextShard;
+
+    public Accounts(Genesis genesis) {
+        shardCount = genesis.shardCount();
+        credentials.put(Credential.of(genesis.adminKeyHash(), Access.ADMIN, Set.of(), "admin"));
+    }
+
+    public int nextShard() {
+        return nextShard;
+    }
+
+    /** The changes of one order, which nobody sees until {@link #commit()}. */
+    public final class Edit {
+        private final Map<String, Tenant> newTenants = new LinkedHashMap<>();
+        private final Map<Long, Credential> newCredentials = new LinkedHashMap<>();
+        private int cursor = nextShard;
+        private int count = tree.size();
+
+        public void create(Change.CreateTenant change) {
+            String name = change.name();
+            String problem = Limits.nameProblem("tenant name", name);
+            if (problem != null) {
+                throw new OrderRefusedException(problem);
+            }
+            require(find(name) == null, () -> "tenant " + name + " already exists");
+            require(!change.id().equals(Id128.ZERO), () -> "a tenant's id must not be zero");
+            int widest = Math.min(shardCount, Limits.TENANT_SHARDS);
+            require(change.width() >= 1 && change.width() <= widest,
+                    () -> "a tenant of this cluster has from 1 to " + widest + " shards, not " + change.width());
+            ShardRange range = change.width() == 1
+                    ? singleShards.computeIfAbsent(cursor, first -> new ShardRange(first, 1, shardCount))
+                    : new ShardRange(cursor, change.width(), shardCount);
+            cursor = (cursor + change.width()) % shardCount;
+            newTenants.put(name, new Tenant(name, change.id(), range, change.bytesPerSecond(), count++));
+        }
+
+        public void setQuota(String name, long bytesPerSecond) {
+            Tenant tenant = tenant(name);
+            newTenants.put(name,
+                    new Tenant(tenant.name(), tenant.id(), tenant.shards(), bytesPerSecond, tenant.number()));
+        }
+
+        public void issue(Credential asked) {
+            require(credential(asked.id()) == null, () -> "credential " + asked.name() + " already exists");
+            require(!asked.admin() || asked.tenants().isEmpty(), () -> "an admin credential is for all tenants");
+            // Sorted, so that every node names the same missing tenant. The tenants' own strings are shared.
+            String[] names = asked.tenants().stream().sorted().map(name -> tenant(name).name()).toArray(String[]::new);
+            newCredentials.put(asked.id(), new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),
+                    asked.label().isEmpty() ? "" : asked.label()));
+        }
+
+        public void revoke(long id) {
+            Credential old = credential(id);
+            if (old == null) {
+                throw new OrderRefusedException("there is no credential " + HexFormat.of().toHexDigits(id));
+            }
+            newCredentials.put(id, new Credential(id, old.check(), Access.REVOKED, old.tenants(), old.label()));
+            require(!old.admin() || hasAdmin(), () -> "this is the last admin credential; create another first");
+        }
+
+        public void commit() {
+            newTenants.values().stream().filter(tenant -> tenants.get(tenant.name()) == null).forEach(tree::add);
+            newTenants.values().forEach(tenants::put);
+            newCredentials.values().forEach(credentials::put);
+            nextShard = cursor;
+        }
+
+        private boolean hasAdmin() {
+            return Stream.concat(newCredentials.values().stream(),
+                    credentials.values().stream().filter(each -> !newCredentials.containsKey(each.id())))
+                    .anyMatch(Credential::admin);
+        }
+
+        private @Nullable Tenant find(String name) {
+            return newTenants.getOrDefault(name, tenants.get(name));
+        }
+
+        private Tenant tenant(String name) {
+            Tenant tenant = find(name);
+            if (tenant == null) {
+                throw new OrderRefusedException("there is no tenant " + name);
+            }
+            return tenant;
+        }
+
+        private @Nullable Credential credential(long id) {
+            return newCredentials.getOrDefault(id, credentials.get(id));
+        }
+    }
+}

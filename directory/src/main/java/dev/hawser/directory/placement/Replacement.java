@@ -1,0 +1,60 @@
+package dev.hawser.directory.placement;
+
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds new members for the shards of a node that is leaving. Every node runs this while it applies a record, so its
+ * choices are part of the log's format: changing them changes what an existing log means.
+ */
+final class Replacement {
+    private Replacement() {}
+
+    /**
+     * Plans for a node that is no longer active in {@code topology}.
+     *
+     * @param mayShrink whether a shard gives the node up even when nobody can take its seat
+     */
+    static List<Change.Place> plan(Topology topology, int leaving, boolean mayShrink) {
+        Layout layout = new Layout(topology, _ -> 1, Set.of());
+        for (int shard = Shards.DIRECTORY; shard < topology.shardCount(); shard++) {
+            if (!layout.voters(shard).contains(leaving)) {
+                continue;
+            }
+            List<Integer> before = layout.voters(shard);
+            List<Integer> members = Layout.without(before, leaving);
+            if (!seatOneMore(layout, members) && (!mayShrink || members.isEmpty())) {
+                continue;
+            }
+            if (before.getFirst() == leaving) {
+                handOver(layout, members, before);
+            }
+            layout.set(shard, members);
+        }
+        return layout.changes();
+    }
+
+    /** Adds the best active node that the zones allow, if there is one. The limit on peers yields if it must. */
+    static boolean seatOneMore(Layout layout, List<Integer> members) {
+        Optional<Integer> best = layout.active.stream().filter(node -> layout.zones.admits(members, node))
+                .min(Comparator.<Integer>comparingDouble(node -> layout.load(node) + layout.linkCost(members, node))
+                        .thenComparingDouble(node -> -layout.sharedWith(members, node))
+                        .thenComparingDouble(layout::load));
+        best.ifPresent(members::add);
+        return best.isPresent();
+    }
+
+    /** Puts first the member that leads least, of those that already hold the data. */
+    private static void handOver(Layout layout, List<Integer> members, List<Integer> before) {
+        members.stream().filter(node -> before.contains(node) && layout.active.contains(node))
+                .min(Comparator.comparingDouble(layout::leading)).ifPresent(heir -> {
+                    members.remove(/* element */ heir);
+                    members.addFirst(heir);
+                });
+    }
+}

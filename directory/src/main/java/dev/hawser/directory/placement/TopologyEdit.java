@@ -1,0 +1,156 @@
+package dev.hawser.directory.placement;
+
+import static dev.hawser.directory.records.OrderRefusedException.require;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** The changes of one record to nodes, keys and placement, made on a copy. */
+public final class TopologyEdit {
+    private final Topology base;
+    private final long index;
+    private final List<NodeEntry> nodes;
+    private final List<AuthorityKey> authorities;
+    private final List<Placement> placements;
+
+    public TopologyEdit(Topology base, long index) {
+        this.base = base;
+        this.index = index;
+        nodes = new ArrayList<>(base.nodes());
+        authorities = new ArrayList<>(base.authorities());
+        placements = new ArrayList<>(base.placements());
+    }
+
+    /** An authority retires as soon as no node's floor leaves room for a key that it enrolled. */
+    public Topology result() {
+        int floor = authorities.size() - 1;
+        for (NodeEntry node : nodes) {
+            floor = node.removed() ? floor : Math.min(floor, KeyRank.authority(node.keyFloor()));
+        }
+        return new Topology(base.replicas(), base.setsPerNode(), List.copyOf(nodes), List.copyOf(authorities),
+                Math.max(floor, base.authorityFloor()), List.copyOf(placements));
+    }
+
+    public void add(NodeSpec spec, int authority) {
+        require(spec.id() == nodes.size() + 1, () -> "the next node's id is " + (nodes.size() + 1) + ", not "
+                + spec.id() + "; ids are never used twice");
+        for (NodeEntry node : nodes) {
+            NodeSpec other = node.spec();
+            require(node.removed() || Collections.disjoint(List.of(spec.peer(), spec.client()),
+                    List.of(other.peer(), other.client())), () -> "node " + node.id() + " already has that address");
+        }
+        nodes.add(NodeEntry.joining(spec, authority, index));
+    }
+
+    /**
+     * Only the operator can see which members are up and sure. That check holds unless another removal has overtaken
+     * it, and no check lets a shard be left with a majority removed.
+     */
+    public void remove(Change.RemoveNode change) {
+        int id = member(change.node()).id();
+        if (change.checkedAt() != Change.RemoveNode.FORCED) {
+            for (NodeEntry other : nodes) {
+                require(!other.removed() || other.since() <= change.checkedAt(),
+                        () -> "node " + other.id() + " was removed meanwhile; run the command again");
+            }
+            require(placements.stream().map(Placement::current).allMatch(voters -> canSpare(voters, id)),
+                    () -> "without node " + id + ", a shard would have too few members left for a majority");
+        }
+        vacate(id, NodeState.REMOVED);
+    }
+
+    private boolean canSpare(List<Integer> voters, int id) {
+        return !voters.contains(id) || voters.stream().filter(voter -> voter != id && !nodes.get(voter - 1).removed())
+                .count() >= Shards.majority(voters.size());
+    }
+
+    /** Takes a node out of service and orders its shards elsewhere. */
+    public void vacate(int id, NodeState state) {
+        nodes.set(id - 1, member(id).withState(state, index));
+        Topology vacated = result();
+        require(!vacated.active().isEmpty(), () -> "node " + id + " is the last active node");
+        Replacement.plan(vacated, id, state != NodeState.ABSENT).forEach(this::order);
+    }
+
+    public void restore(int id) {
+        nodes.set(id - 1, member(id).withState(NodeState.ACTIVE, index));
+    }
+
+    public void issue(IssuedKey key, Hash cluster) {
+        Enrolment enrolment = key.enrolment();
+        NodeEntry node = member(enrolment.node());
+        int authority = KeyRank.authority(enrolment.rank());
+        require(authority < authorities.size()
+                && authorities.get(authority).key().signed(enrolment.digest(cluster), enrolment.signature()),
+                () -> "the key for node " + node.id() + " is not enrolled by an authority of this cluster");
+        require(enrolment.rank() > node.newestRank(), () -> "node " + node.id() + " already has a key as new");
+        nodes.set(node.id() - 1, node.withIssued(key));
+    }
+
+    public void raiseFloor(int id, long floor) {
+        NodeEntry node = member(id);
+        require(floor >>> 24 < authorities.size(), () -> "that key rank is under no known authority");
+        nodes.set(id - 1, node.withFloor(floor));
+    }
+
+    public void publish(AuthorityKey authority, Hash cluster) {
+        require(authority.epoch() == authorities.size(), () -> "the next authority is " + authorities.size());
+        Enrolment succession = authority.succession();
+        require(succession != null
+                && authorities.getLast().key().signed(succession.digest(cluster), succession.signature()),
+                () -> "only the newest authority can name the next");
+        authorities.add(authority);
+    }
+
+    public void retireAuthorities(int floor, int signedBy) {
+        require(floor <= signedBy, () -> "an authority cannot retire itself or a later one");
+        nodes.replaceAll(node -> node.withFloor(KeyRank.of(floor, 0)));
+    }
+
+    public void place(Change.Place change) {
+        int shard = change.shard();
+        require(base.hasShard(shard), () -> "there is no shard " + shard);
+        Placement placement = placements.get(Shards.ordinal(shard));
+        require(placement.ordered() == change.replaces(),
+                () -> "shard " + shard + " was given other members meanwhile; run the command again");
+        List<Integer> voters = change.voters();
+        require(!voters.isEmpty() && Set.copyOf(voters).size() == voters.size(),
+                () -> "shard " + shard + " needs one or more different members");
+        for (int voter : voters) {
+            require(member(voter).state() == NodeState.ACTIVE || placement.target().contains(voter),
+                    () -> "node " + voter + " is not active, and cannot be given shards");
+        }
+        order(change);
+    }
+
+    public void settle(int shard, int generation) {
+        placements.set(Shards.ordinal(shard),
+                new Placement(placements.get(Shards.ordinal(shard)).generations(), generation));
+    }
+
+    private void order(Change.Place change) {
+        int at = Shards.ordinal(change.shard());
+        placements.set(at, placements.get(at).withGeneration(change.voters(), index));
+    }
+
+    private NodeEntry member(int id) {
+        require(id >= 1 && id <= nodes.size(), () -> "there is no node " + id);
+        NodeEntry node = nodes.get(id - 1);
+        require(!node.removed(), () -> "node " + id + " has been removed");
+        return node;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.hawser.directory.records;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.HexFormat;
+import java.util.List;
+
+/** One step of an {@link Order}. */
+public sealed interface Change {
+    /** The directory chooses which shards: the next {@code width} after those of the tenant before. */
+    record CreateTenant(String name, Id128 id, int width, long bytesPerSecond) implements Change {}
+
+    record SetQuota(String tenant, long bytesPerSecond) implements Change {}
+
+    record IssueCredential(Credential credential) implements Change {}
+
+    record RevokeCredential(long id) implements Change {}
+
+    /** The node's first key must be of epoch 1, under the authority that signs the order. */
+    record AddNode(NodeSpec node) implements Change {}
+
+    /** Orders the node's shards elsewhere, while it goes on serving them. */
+    record DrainNode(int node) implements Change {}
+
+    /**
+     * Retires all the node's keys at once, and orders its shards elsewhere.
+     *
+     * @param checkedAt the directory version at which the operator saw that every shard can spare the node
+     */
+    record RemoveNode(int node, long checkedAt) implements Change {
+        public static final long FORCED = WireReader.MAX_NUMBER;
+
+        /** Whatever becomes of the node's shards. */
+        public static RemoveNode byForce(int node) {
+            return new RemoveNode(node, FORCED);
+        }
+    }
+
+    /** Lets a drained or absent node be given shards again. */
+    record RestoreNode(int node) implements Change {}
+
+    /** Offers a node its next key. The old one retires when the node proves that it uses the new. */
+    record IssueKey(IssuedKey key) implements Change {}
+
+    /** Retires the node's keys below {@code floor} now, whether or not it has another. */
+    record RetireKeys(int node, long floor) implements Change {}
+
+    /** Adds the next authority. The old one retires when no node's keys depend on it. */
+    record PublishAuthority(AuthorityKey authority) implements Change {}
+
+    /** Retires the authorities below {@code floor} now, with every key that they enrolled. */
+    record RetireAuthorities(int floor) implements Change {}
+
+    /**
+     * Refuses every later order of the authority that signs this one, and of those before it. The keys that they enrolled
+     * stay valid, so the cluster goes on serving while it takes up its successor's.
+     */
+    record EndOrders() implements Change {}
+
+    /** Orders a shard's next generation, if its newest is still {@code replaces}. */
+    record Place(int shard, int replaces, List<Integer> voters) implements Change {}
+
+    /** Changes nothing: it puts on the audit list what an operator did straight at a node. */
+    record Remark(String text) implements Change {}
+
+    default void write(WireWriter out) {
+        switch (this) {
+            case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
+                    .number(c.bytesPerSecond());
+            case SetQuota c -> out.u8(1).string(c.tenant()).number(c.bytesPerSecond());
+            case IssueCredential c -> c.credential().write(out.u8(2));
+            case RevokeCredential c -> out.u8(3).i64(c.id());
+            case AddNode c -> c.node().write(out.u8(4));
+            case DrainNode c -> out.u8(5).number(c.node());
+            case RemoveNode c -> out.u8(6).number(c.node()).number(c.checkedAt());
+            case RestoreNode c -> out.u8(7).number(c.node());
+            case IssueKey c -> c.key().write(out.u8(8));
+            case RetireKeys c -> out.u8(9).number(c.node()).number(c.floor());
+            case PublishAuthority c -> c.authority().write(out.u8(10));
+            case RetireAuthorities c -> out.u8(11).number(c.floor());
+            case Place c -> Shards.write(c.shard(), out.u8(12)).number(c.replaces()).numbers(c.voters());
+            case Remark c -> out.u8(13).string(c.text());
+            case EndOrders _ -> out.u8(14);
+        }
+    }
+
+    static Change read(WireReader in) {
+        return switch (in.u8()) {
+            case 0 -> new CreateTenant(in.string(), Id128.read(in), in.smallNumber(), in.number());
+            case 1 -> new SetQuota(in.string(), in.number());
+            case 2 -> new IssueCredential(Credential.read(in));
+            case 3 -> new RevokeCredential(in.i64());
+            case 4 -> new AddNode(NodeSpec.read(in));
+            case 5 -> new DrainNode(in.smallNumber());
+            case 6 -> new RemoveNode(in.smallNumber(), in.number());
+            case 7 -> new RestoreNode(in.smallNumber());
+            case 8 -> new IssueKey(IssuedKey.read(in));
+            case 9 -> new RetireKeys(in.smallNumber(), in.number());
+            case 10 -> new PublishAuthority(AuthorityKey.read(in));
+            case 11 -> new RetireAuthorities(in.smallNumber());
+            case 12 -> new Place(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
+            case 13 -> new Remark(in.string());
+            case 14 -> new EndOrders();
+            default -> throw new MalformedException("unknown change");
+        };
+    }
+
+    /** A few words for the audit list. They hold no secret. */
+    default String summary() {
+        return switch (this) {
+            case CreateTenant c -> "create tenant " + c.name();
+            case SetQuota c -> "set the quota of " + c.tenant() + " to " + c.bytesPerSecond() + " bytes/s";
+            case IssueCredential c -> "create credential " + c.credential().name();
+            case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
+            case AddNode c -> "add node " + c.node().id();
+            case DrainNode c -> "drain node " + c.node();
+            case RemoveNode c -> "remove node " + c.node() + (c.checkedAt() == RemoveNode.FORCED ? " by force" : "");
+            case RestoreNode c -> "restore node " + c.node();
+            case IssueKey c -> "issue key " + KeyRank.epoch(c.key().enrolment().rank()) + " to node "
+                    + c.key().enrolment().node();
+            case RetireKeys c -> "revoke the keys of node " + c.node() + " before epoch " + KeyRank.epoch(c.floor());
+            case PublishAuthority c -> "publish authority " + c.authority().epoch();
+            case RetireAuthorities c -> "retire the authorities before " + c.floor();
+            case Place c -> "place " + (c.shard() == Shards.DIRECTORY ? "the directory" : "shard " + c.shard())
+                    + " on " + c.voters();
+            case Remark c -> c.text();
+            case EndOrders _ -> "end this authority's orders";
+        };
+    }
+}

@@ -1,0 +1,28 @@
+package dev.hawser.directory.records;
+
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one order: a line of the audit list.
+ *
+ * @param index where it stands in the directory's log
+ * @param firstShard where the shards of the tenants that it created start; they follow one another from there
+ * @param refusal why it changed nothing, or null if it was applied
+ */
+public record Outcome(Id128 order, long index, String actor, long timeMillis, int authority, String summary,
+        int firstShard,
+        @Nullable String refusal) {
+    public void write(WireWriter out) {
+        order.write(out).number(index).string(actor).number(timeMillis).number(authority).string(summary)
+                .number(firstShard)
+                .optional(refusal, (text, to) -> to.string(text));
+    }
+
+    public static Outcome read(WireReader in) {
+        return new Outcome(Id128.read(in), in.number(), in.string(), in.number(), in.smallNumber(), in.string(),
+                in.smallNumber(), in.optional(WireReader::string));
+    }
+}

@@ -1,0 +1,49 @@
+package dev.hawser.directory.records;
+
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.trust.HeadCertificate;
+import java.util.List;
+
+/** What nodes tell the directory. Each report carries its own evidence, which every node checks as it applies it. */
+public final class Reports {
+    private Reports() {}
+
+    /** Reports that the generation which the checkpoint names has taken over its shard. */
+    public static byte[] settled(Checkpoint checkpoint) {
+        return new DirectoryRecord.Settled(checkpoint).encode();
+    }
+
+    /** Reports a peer away. A report counts for ten minutes; repeat it, with the current version, while it is true. */
+    public static byte[] absence(int absentNode, long directoryVersion, Seal reporter) {
+        return new DirectoryRecord.Absence(absentNode, directoryVersion, reporter).encode();
+    }
+
+    public static Hash absenceDigest(Hash cluster, int absentNode, long directoryVersion) {
+        return Sha256.of(cluster.write(Domain.ABSENCE.begin()).number(absentNode).number(directoryVersion));
+    }
+
+    /** Reports that a node uses the key which made this seal of {@link #keyInUseDigest}; its older keys retire. */
+    public static byte[] keyInUse(Seal seal) {
+        return new DirectoryRecord.KeyInUse(seal).encode();
+    }
+
+    public static Hash keyInUseDigest(Hash cluster) {
+        return Sha256.of(cluster.write(Domain.KEY_IN_USE.begin()));
+    }
+
+    /** Equal for two reports that say the same thing, however their evidence differs. It checks nothing. */
+    public static List<Integer> subjectOf(byte[] record) {
+        return switch (DirectoryRecord.decode(record)) {
+            case DirectoryRecord.Settled(Checkpoint proof) ->
+                List.of(0, proof.claim().shard(), proof.claim().generation());
+            case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
+            case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
+            case DirectoryRecord.Certified(HeadCertificate signed) -> List.of(3, (int) signed.head().version());
+            case null, default -> List.of();
+        };
+    }
+}

@@ -1,0 +1,45 @@
+package dev.hawser.directory.topology;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public side of one authority epoch.
+ *
+ * @param certificate its TLS root in DER
+ * @param crossCertificate the same root signed by the authority before it, in DER; empty for epoch 0
+ * @param endorsement the signature of {@link #succession()}; empty for epoch 0
+ */
+public record AuthorityKey(int epoch, VerifyingKey key, byte[] certificate, byte[] crossCertificate,
+        byte[] endorsement) {
+    public static AuthorityKey first(VerifyingKey key, byte[] certificate) {
+        return new AuthorityKey(0, key, certificate, new byte[0], new byte[0]);
+    }
+
+    public static AuthorityKey next(Hash cluster, SigningKey predecessor, int epoch, VerifyingKey key,
+            byte[] certificate, byte[] crossCertificate) {
+        return new AuthorityKey(epoch, key, certificate, crossCertificate,
+                Enrolment.issue(cluster, predecessor, 0, KeyRank.of(epoch, 0), key).signature());
+    }
+
+    /** The previous authority's word that this one follows it, as an enrolment of node 0. Null for epoch 0. */
+    public @Nullable Enrolment succession() {
+        return endorsement.length == SigningKey.SIGNATURE_BYTES
+                ? new Enrolment(0, KeyRank.of(epoch, 0), key, endorsement)
+                : null;
+    }
+
+    public void write(WireWriter out) {
+        key.write(out.number(epoch)).bytes(certificate).bytes(crossCertificate).bytes(endorsement);
+    }
+
+    public static AuthorityKey read(WireReader in) {
+        return new AuthorityKey(in.smallNumber(), VerifyingKey.read(in), in.bytes(), in.bytes(), in.bytes());
+    }
+}

@@ -1,0 +1,64 @@
+package dev.hawser.directory.topology;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The few links, beside those between shard peers, that carry the directory to every node. They are two rings, one in
+ * order of id and one shuffled: the graph has a small diameter, and a node that joins or leaves changes four links.
+ */
+public final class Overlay {
+    private static final int SEEDS = 5;
+
+    private Overlay() {}
+
+    public static Set<Integer> neighbours(Topology topology, int node) {
+        List<Integer> ring = new ArrayList<>(topology.members().stream().map(NodeEntry::id).toList());
+        if (!topology.hasNode(node)) {
+            // A node that has just joined has only the genesis, and has yet to learn of itself.
+            return Set.copyOf(ring.subList(Math.max(0, ring.size() - SEEDS), ring.size()));
+        }
+        Set<Integer> neighbours = new HashSet<>();
+        addAdjacent(ring, node, neighbours);
+        ring.sort(Comparator.comparingLong(Overlay::scramble));
+        addAdjacent(ring, node, neighbours);
+        neighbours.remove(node);
+        return neighbours;
+    }
+
+    /** How many of these links lie between each member and the nearest of {@code goals}. */
+    public static Map<Integer, Integer> distances(Topology topology, List<Integer> goals) {
+        List<Integer> byId = topology.members().stream().map(NodeEntry::id).toList();
+        List<Integer> shuffled = byId.stream().sorted(Comparator.comparingLong(Overlay::scramble)).toList();
+        Map<Integer, Integer> distances = new HashMap<>();
+        Set<Integer> reached = new HashSet<>(goals);
+        reached.retainAll(byId);
+        for (int distance = 0; !reached.isEmpty(); distance++) {
+            Set<Integer> next = new HashSet<>();
+            for (int node : reached) {
+                distances.put(node, distance);
+                addAdjacent(byId, node, next);
+                addAdjacent(shuffled, node, next);
+            }
+            next.removeAll(distances.keySet());
+            reached = next;
+        }
+        return distances;
+    }
+
+    private static void addAdjacent(List<Integer> ring, int node, Set<Integer> into) {
+        int at = ring.indexOf(node);
+        into.add(ring.get((at + 1) % ring.size()));
+        into.add(ring.get(Math.floorMod(at - 1, ring.size())));
+    }
+
+    private static long scramble(int node) {
+        long spread = node * 0x9E3779B97F4A7C15L;
+        return (spread ^ (spread >>> 31)) * 0xBF58476D1CE4E5B9L;
+    }
+}

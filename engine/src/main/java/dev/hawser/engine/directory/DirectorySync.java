@@ -1,0 +1,141 @@
+package dev.hawser.engine.directory;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.peer.message.Message;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps this node's directory copy up to date from any peer, stores its deltas, and relays them in turn. */
+public final class DirectorySync {
+    private static final int REPLY_BYTES = 1 << 20;
+    private static final int REPLY_DELTAS = 256;
+    /** Every peer may send a copy of a delta up to this size. Larger ones are pulled from one. */
+    private static final int PUSH_BYTES = 2048;
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final Liveness liveness;
+    private final Consumer<Set<Integer>> onAdvance;
+    /** The note that holds each delta, by the delta's last index. */
+    private final NavigableMap<Long, Integer> notes = new TreeMap<>();
+    private final Set<Integer> serving = new HashSet<>();
+    private long pulledAt;
+    private boolean pulling;
+    private int turn;
+
+    public DirectorySync(Loop loop, Flusher flusher, Liveness liveness, Consumer<Set<Integer>> onAdvance) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.liveness = liveness;
+        this.onAdvance = onAdvance;
+    }
+
+    /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
+    public void replay() {
+        for (int note = 0; note < loop.store.noteCount(); note++) {
+            Delta delta = read(note);
+            if (delta != null && loop.directory.apply(delta).advanced()) {
+                notes.put(loop.directory.version(), note);
+            }
+        }
+    }
+
+    private @Nullable Delta read(int note) {
+        byte[] bytes = loop.store.note(note);
+        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
+    }
+
+    @Nullable
+    public Rejection accept(List<Delta> deltas) {
+        if (deltas.size() == 1) {
+            passOn(deltas.getFirst());
+        }
+        long before = loop.directory.version();
+        Set<Integer> changed = new HashSet<>();
+        Rejection rejection = null;
+        for (int i = 0; i < deltas.size() && rejection == null; i++) {
+            Directory.Applied applied = loop.directory.apply(deltas.get(i));
+            rejection = applied.rejection();
+            if (applied.advanced()) {
+                WireWriter out = new WireWriter();
+                deltas.get(i).write(out);
+                notes.put(loop.directory.version(), loop.store.noteCount());
+                loop.store.addNote(out.toBytes());
+                changed.addAll(applied.changedShards());
+            }
+        }
+        if (loop.directory.version() > before) {
+            pulling = false;
+            onAdvance.accept(changed);
+            liveness.peers(_ -> true).forEach(peer -> flusher.send(peer, new Message.Pull(loop.directory.version())));
+        }
+        return rejection;
+    }
+
+    /** A small order, such as a removal, can take long to apply. Sent on first, it is applied everywhere at once. */
+    private void passOn(Delta delta) {
+        if (delta.weight() <= PUSH_BYTES && loop.directory.isNext(delta)) {
+            liveness.peers(_ -> true).forEach(peer -> flusher.sendNow(peer, new Message.Deltas(List.of(delta))));
+        }
+    }
+
+    public void onPull(int from, long after) {
+        if (after > loop.directory.version()) {
+            pull(from);
+        } else if (after < loop.directory.version() && loop.platform.hasRoom(from) && serving.add(from)) {
+            List<Integer> wanted = notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).toList();
+            loop.offload(() -> read(wanted), deltas -> {
+                serving.remove(from);
+                flusher.send(from, new Message.Deltas(deltas));
+            });
+        }
+    }
+
+    private List<Delta> read(List<Integer> wanted) {
+        List<Delta> deltas = new ArrayList<>();
+        long bytes = 0;
+        for (int note : wanted) {
+            Delta delta = bytes < REPLY_BYTES ? read(note) : null;
+            if (delta == null) {
+                break;
+            }
+            deltas.add(delta);
+            bytes += delta.weight();
+        }
+        return deltas;
+    }
+
+    /** A peer that claims a version which it cannot supply costs one wait, and then it is another's turn. */
+    public void tick() {
+        if (pulling && loop.now() - pulledAt > loop.settings.failureNanos() / 2) {
+            pulling = false;
+        }
+        if (!pulling) {
+            List<Integer> ahead = liveness.peers(pulse -> pulse.directoryVersion() > loop.directory.version());
+            if (!ahead.isEmpty()) {
+                pull(ahead.get(Math.floorMod(turn++, ahead.size())));
+            }
+        }
+    }
+
+    private void pull(int from) {
+        if (!pulling) {
+            pulling = true;
+            pulledAt = loop.now();
+            flusher.send(from, new Message.Pull(loop.directory.version()));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.hawser.engine.liveness;
+
+import dev.hawser.engine.loop.Loop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether clients can reach this node and be served. Each node probes its own client port and those of its shard peers,
+ * and tells each peer what it found. Clients' own word counts for nothing, and so does any single witness's.
+ */
+public final class ClientAccess {
+    private static final int LEAST_WITNESSES = 2;
+
+    private final Loop loop;
+    private final Backoff backoff;
+    private final Map<Integer, ProbeResult> found = new ConcurrentHashMap<>();
+    private boolean unreachable;
+
+    ClientAccess(Loop loop) {
+        this.loop = loop;
+        backoff = new Backoff(loop.settings, loop.now());
+    }
+
+    /** From any thread. */
+    public void probed(int node, ProbeResult result) {
+        found.put(node, result);
+    }
+
+    public ProbeResult foundAt(int node) {
+        return found.getOrDefault(node, ProbeResult.NONE);
+    }
+
+    /** Takes the peers' recent pulses, and returns whether this node should stand aside. */
+    boolean review(@Nullable Pulse[] pulses) {
+        int witnesses = 0;
+        int silent = 0;
+        for (int node = 0; node < pulses.length; node++) {
+            Pulse pulse = pulses[node];
+            ProbeResult result = node == loop.self()
+                    ? foundAt(node)
+                    : pulse == null ? ProbeResult.NONE : pulse.yourClientPort();
+            witnesses += result == ProbeResult.NONE ? 0 : 1;
+            silent += result == ProbeResult.SILENT ? 1 : 0;
+        }
+        unreachable = silent >= LEAST_WITNESSES && 2 * silent > witnesses;
+        if (loop.takeFailedRequest() || unreachable) {
+            backoff.startOrExtend(loop.now());
+        }
+        return backoff.isActive(loop.now());
+    }
+
+    /** Whether most witnesses get no answer from this node's client port. */
+    public boolean isUnreachable() {
+        return unreachable;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.hawser.engine.loop;
+
+import dev.hawser.consensus.Replica;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Parcel;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
+public final class Flusher {
+    private static final int FRAME_BYTES = 1 << 20;
+    private static final int STATEMENTS_PER_SEAL = 1 << 16;
+
+    private record Sync(long ticket, long startedAt, List<Runnable> tasks, int[] shards) {}
+
+    private static final class Outgoing {
+        final int node;
+        List<Parcel> messages = new ArrayList<>();
+        int bytes;
+        boolean hadRoom;
+
+        Outgoing(int node) {
+            this.node = node;
+        }
+    }
+
+    private final Loop loop;
+    private final List<Outgoing> outgoing = new ArrayList<>();
+    private final ArrayDeque<Sync> syncs = new ArrayDeque<>();
+    private List<Replica> flushing = new ArrayList<>();
+    private final List<Hash> statements = new ArrayList<>();
+    private final List<Consumer<Seal>> sealed = new ArrayList<>();
+    private List<Runnable> afterSync = new ArrayList<>();
+    private IntStream.Builder syncing = IntStream.builder();
+    private final WireWriter scratch = new WireWriter();
+    private @Nullable Parcel lastSent;
+    private boolean unsent;
+    private long syncedAt;
+    private long statementsSealed;
+    private volatile Signer signer;
+
+    public Flusher(Loop loop, Signer signer) {
+        this.loop = loop;
+        this.signer = signer;
+        syncedAt = loop.now();
+    }
+
+    public Signer signer() {
+        return signer;
+    }
+
+    public void use(Signer newer) {
+        signer = newer;
+    }
+
+    public void atFlush(Replica replica) {
+        flushing.add(replica);
+    }
+
+    public void seal(Hash statement, Consumer<Seal> then) {
+        statements.add(statement);
+        sealed.add(then);
+    }
+
+    public void afterSync(Runnable task) {
+        afterSync(Shards.DIRECTORY, task);
+    }
+
+    public void afterSync(int shard, Runnable task) {
+        syncing.add(shard);
+        afterSync.add(task);
+    }
+
+    /** Asks the link once a frame, since its counters belong to another core. */
+    public boolean hasRoom(int node) {
+        Outgoing to = outgoing(node);
+        to.hadRoom = to.hadRoom || loop.platform.hasRoom(node);
+        return to.hadRoom;
+    }
+
+    public void send(int node, Message message) {
+        Outgoing to = outgoing(node);
+        int bytes = weight(message);
+        if (to.bytes + bytes > FRAME_BYTES || to.messages.size() == Frame.MAX_MESSAGES) {
+            transmit(to);
+        }
+        // A replica says the same to each of its peers in turn.
+        if (lastSent == null || !lastSent.holds(message)) {
+            lastSent = Parcel.of(message, scratch);
+        }
+        to.messages.add(lastSent);
+        to.bytes += bytes;
+        unsent = true;
+    }
+
+    private static int weight(Message message) {
+        return switch (message) {
+            case Message.Ack _,Message.Probe _ -> 80;
+            case Message.Append append -> append.entryWeight();
+            case Message.Copy _,Message.Deltas _ -> FRAME_BYTES;
+            default -> 2048;
+        };
+    }
+
+    private Outgoing outgoing(int node) {
+        for (Outgoing to : outgoing) {
+            if (to.node == node) {
+                return to;
+            }
+        }
+        outgoing.add(new Outgoing(node));
+        return outgoing.getLast();
+    }
+
+    /** Does not wait for the flush, and takes along what is waiting for that node. */
+    public void sendNow(int node, Message message) {
+        send(node, message);
+        transmit(outgoing(node));
+    }
+
+    private void transmit(Outgoing to) {
+        to.hadRoom = false;
+        if (!to.messages.isEmpty()) {
+            loop.counters.add(Counters.Kind.FRAMES_SENT, 1);
+            loop.platform.send(to.node, to.messages);
+            to.messages = new ArrayList<>(to.messages.size());
+            to.bytes = 0;
+        }
+    }
+
+    public boolean hasWork() {
+        return unsent || !flushing.isEmpty() || !statements.isEmpty() || !afterSync.isEmpty()
+                || (!syncs.isEmpty() && syncs.getFirst().ticket <= loop.store.synced());
+    }
+
+    /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
+    public void speak() {
+        while (!flushing.isEmpty()) {
+            List<Replica> due = flushing;
+            flushing = new ArrayList<>();
+            loop.prefetch.forEach(due.size(), i -> due.get(i).shard(), i -> due.get(i).flush());
+        }
+        sealAll();
+        if (unsent) {
+            unsent = false;
+            lastSent = null;
+            outgoing.forEach(this::transmit);
+        }
+    }
+
+    public void startSync() {
+        long ticket = loop.store.flush();
+        if (!afterSync.isEmpty()) {
+            loop.counters.add(Counters.Kind.FLUSHES, 1);
+            syncs.add(new Sync(ticket, loop.now(), afterSync, syncing.build().toArray()));
+            syncing = IntStream.builder();
+            afterSync = new ArrayList<>(afterSync.size());
+        }
+    }
+
+    public boolean syncing() {
+        return !syncs.isEmpty();
+    }
+
+    private void sealAll() {
+        int count = statements.size();
+        statementsSealed += count;
+        for (int from = 0; from < count; from += STATEMENTS_PER_SEAL) {
+            loop.counters.add(Counters.Kind.SEALS, 1);
+            List<Seal> seals = signer.seal(statements.subList(from, Math.min(count, from + STATEMENTS_PER_SEAL)));
+            for (int i = 0; i < seals.size(); i++) {
+                sealed.get(from + i).accept(seals.get(i));
+            }
+        }
+        // What those callbacks asked to have sealed waits for the next flush.
+        statements.subList(0, count).clear();
+        sealed.subList(0, count).clear();
+    }
+
+    public long statementsSealed() {
+        return statementsSealed;
+    }
+
+    public void completeSyncs() {
+        long synced = loop.store.synced();
+        while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
+            syncedAt = loop.now();
+            Sync sync = syncs.removeFirst();
+            loop.prefetch.forEach(sync.shards.length, i -> sync.shards[i], i -> sync.tasks.get(i).run());
+        }
+    }
+
+    /** How long the disk has had work and finished none. A disk that is only overloaded keeps this low. */
+    public long diskStillNanos() {
+        return Math.min(syncWaitNanos(), loop.now() - syncedAt);
+    }
+
+    /** How long the oldest unfinished sync has taken so far. */
+    public long syncWaitNanos() {
+        return syncs.isEmpty() ? 0 : loop.now() - syncs.getFirst().startedAt;
+    }
+}

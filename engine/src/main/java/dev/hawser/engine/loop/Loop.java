@@ -1,0 +1,165 @@
+package dev.hawser.engine.loop;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.Store;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
+public final class Loop {
+    private static final int REMEMBERED_ALARMS = 32;
+    private static final long TURN_NANOS = 4_000_000;
+
+    public final Settings settings;
+    public final Platform platform;
+    public final Directory directory;
+    public final Store store;
+    public final Counters counters = new Counters();
+    public final Prefetch prefetch;
+
+    private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+    private final ArrayDeque<Runnable> taken = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+    private final ArrayDeque<String> alarms = new ArrayDeque<>();
+    /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
+    private volatile boolean gathering;
+    private final AtomicBoolean failedRequest = new AtomicBoolean();
+    private long now;
+
+    public Loop(Settings settings, Platform platform, Directory directory, Store store,
+            IntFunction<Prefetch.@Nullable Target> hosted) {
+        this.settings = settings;
+        this.platform = platform;
+        this.directory = directory;
+        this.store = store;
+        prefetch = new Prefetch(hosted);
+        now = platform.nanos();
+    }
+
+    public int self() {
+        return settings.node();
+    }
+
+    public Hash cluster() {
+        return directory.cluster();
+    }
+
+    /** The time at the start of this turn. */
+    public long now() {
+        return now;
+    }
+
+    public void startTurn() {
+        now = platform.nanos();
+    }
+
+    /** Hands a task to the loop, from any thread. */
+    public void post(Runnable task) {
+        inbox.add(task);
+        if (!gathering) {
+            platform.wake();
+        }
+    }
+
+    /** Runs a task on the loop once the present one has returned, so that a replica is never entered twice. */
+    public void later(Runnable task) {
+        deferred.add(task);
+    }
+
+    /**
+     * Does work that may wait for the disk on another thread, and brings its result back to the loop.
+     * An error in it is the loop's own, since whatever waits for that result would wait for ever.
+     */
+    public <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> then) {
+        platform.offload(true, () -> {
+            try {
+                T result = work.get();
+                post(() -> then.accept(result));
+            } catch (RuntimeException | InternalError unexpected) {
+                post(() -> {
+                    throw unexpected;
+                });
+            }
+        });
+    }
+
+    /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */
+    public void runPosted() {
+        while (!taken.isEmpty() || takeSome()) {
+            taken.remove().run();
+            runDeferred();
+            if (platform.nanos() - now > TURN_NANOS) {
+                return;
+            }
+        }
+    }
+
+    private boolean takeSome() {
+        int replicas = 0;
+        for (Runnable task; replicas < Prefetch.WINDOW && (task = inbox.poll()) != null;) {
+            taken.add(task);
+            replicas += task instanceof Errand errand ? errand.shards().length : 1;
+        }
+        for (Runnable task : taken) {
+            if (task instanceof Errand errand) {
+                prefetch.load(errand.parts());
+                for (int shard : errand.shards()) {
+                    prefetch.want(shard);
+                }
+            }
+        }
+        prefetch.load();
+        return !taken.isEmpty();
+    }
+
+    public void runDeferred() {
+        for (Runnable task = deferred.poll(); task != null; task = deferred.poll()) {
+            task.run();
+        }
+    }
+
+    /** Says whether arrivals need to wake the loop, and returns whether any are waiting. */
+    public boolean rest(boolean gather) {
+        gathering = gather;
+        return !inbox.isEmpty() || !taken.isEmpty();
+    }
+
+    public void alarm(String message) {
+        counters.add(Counters.Kind.ALARMS, 1);
+        if (!alarms.contains(message)) {
+            if (alarms.size() == REMEMBERED_ALARMS) {
+                alarms.removeFirst();
+            }
+            alarms.add(message);
+            platform.alarm(message);
+        }
+    }
+
+    /**
+     * From any thread; it returns the refusal. The node hands its shards over for a while, but goes on following: the
+     * same request may reach every member in turn, and must not stop them all.
+     */
+    public Reply.Failure requestFailed(Throwable cause) {
+        failedRequest.set(true);
+        platform.requestFailed(cause);
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node met an unexpected error; ask another");
+    }
+
+    public boolean takeFailedRequest() {
+        return failedRequest.getAndSet(false);
+    }
+
+    public List<String> alarms() {
+        return List.copyOf(alarms);
+    }
+}

@@ -1,0 +1,48 @@
+package dev.hawser.engine.loop;
+
+import dev.hawser.api.pools.Payer;
+import dev.hawser.peer.message.Parcel;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** All that a node needs from the world besides its store. The server and the simulator each supply one. */
+public interface Platform {
+    /** A monotonic clock, for timers only. */
+    long nanos();
+
+    /** The time of day, which is recorded with events and never acted on. */
+    long wallMillis();
+
+    /** Unpredictable in production. Called from any thread. */
+    RandomGenerator random();
+
+    /** Asks for {@code Engine.step()} to be called soon. Called from any thread, and often. */
+    void wake();
+
+    /** Runs a task that may wait for the disk, away from the event loop. {@code bulk} tasks must not delay others. */
+    void offload(boolean bulk, Runnable task);
+
+    /** Runs a bulk task that a client has asked for. A server lets payers take turns. */
+    default void offload(Payer payer, Runnable task) {
+        offload(true, task);
+    }
+
+    /** Encodes a frame with {@link Parcel#writeFrame}, off the event loop, and sends it; drops it if there is no link. */
+    void send(int node, List<Parcel> frame);
+
+    /** Whether the link to a node is up and has room for more entries. */
+    boolean hasRoom(int node);
+
+    /** Names the peers to keep links to, with their addresses. Links that others open are accepted as well. */
+    void connect(Map<Integer, String> peers);
+
+    /** The directory copy has advanced: keys may have been issued or retired, and nodes removed. */
+    void directoryChanged();
+
+    /** Tells the operator of something that needs attention. */
+    void alarm(String message);
+
+    /** Tells the operator of an error that failed one request, and that no input should cause. From any thread. */
+    void requestFailed(Throwable cause);
+}

@@ -1,0 +1,55 @@
+package dev.hawser.engine.loop;
+
+import dev.hawser.protocol.crypto.SealChecker;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One node's tuning. No setting weakens a promise.
+ *
+ * @param failureMillis how long a silent node or a stuck disk is waited for
+ * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
+ * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
+ * @param tailBytes the heap that one peer's uncommitted entries may take
+ * @param maxGatherMicros the longest pause between flushes
+ * @param busyRate the entries a second at which that pause is reached
+ * @param frugal whether a flush syncs first and then seals and sends, so that one frame carries both entries and acks.
+ *        Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
+ */
+public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long tailBytes,
+        long maxGatherMicros,
+        long busyRate, boolean frugal) {
+    public static final long DEFAULT_FAILURE_MILLIS = 600;
+    public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
+    /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
+    public static final long CUT_OFF_MILLIS = 30_000;
+    /** About a second of one core's work. A longer queue only delays refusals, and loads the collector. */
+    private static final long SMALL_QUEUE_BYTES = 4 << 20;
+
+    /** Sizes the queues and the flush pacing for a node's share of the machine. */
+    public static Settings of(int node, long failureMillis, long repairGraceMillis, long memoryBytes, double cores) {
+        long queueBytes = Math.clamp(memoryBytes / 16, 3L << 20, 32L << 20);
+        long tailBytes = Math.max(memoryBytes / 4, 2 * queueBytes);
+        if (cores >= 2) {
+            // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
+            long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
+            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes, 1200, busyRate, false);
+        }
+        // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
+        long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
+        return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes,
+                gatherMicros, (long) (500 * cores) + 1, true);
+    }
+
+    public long pulseMillis() {
+        return failureMillis / 6;
+    }
+
+    /** At 32 bytes each. For a large node, about as many as its peers make in 40 s at full load. */
+    public int rememberedSignatures() {
+        return Math.clamp(queueBytes / 256, SealChecker.FEW_SIGNATURES, 1 << 17);
+    }
+
+    public long failureNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(failureMillis);
+    }
+}

@@ -1,0 +1,273 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.consensus.Observer;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Prefetch;
+import dev.hawser.engine.loop.Waits;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One replica on this node, with the client requests that wait on it. */
+public final class HostedShard implements Observer, Prefetch.Target {
+    /** Told on the loop what becomes of the replica, by which it settles the appends that wait on it. */
+    public interface Listener {
+        void onCommit();
+
+        /** The replica's role or leader has changed, or it has been dropped. */
+        void onChange();
+
+        /** Whether something waits for a change that has already happened. */
+        boolean waitInVain();
+
+        void listParts(List<Object> parts);
+    }
+
+    private record CommitWait(long index, Waits.Wait pause) {}
+
+    /** Writes without a fence, which would wait for every cache miss of the writes before it. */
+    private static final AtomicLongFieldUpdater<HostedShard> COMMITTED = AtomicLongFieldUpdater
+            .newUpdater(HostedShard.class, "committed");
+
+    public final int id;
+    public final Replica replica;
+    public final Listener listener;
+    /** The commit at which this replica started. */
+    public final long firstCommit;
+    private final ShardSet set;
+    private final Loop loop;
+    /** Null while there are none, which spares most commits a cache miss. */
+    private @Nullable List<CommitWait> commitWaits;
+    private final Runnable afterCommit = this::afterCommit;
+
+    /** These three let other threads serve token reads without the loop. */
+    private volatile long committed;
+    private volatile boolean answering;
+    private volatile boolean dropped;
+    /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
+    private volatile int ledBy;
+    private boolean leading;
+    private Object[] parts = {};
+
+    HostedShard(int id, ShardSet set, SavedReplica saved, long nonce,
+            Function<HostedShard, Listener> listeners) {
+        this.id = id;
+        this.set = set;
+        loop = set.loop;
+        replica = new Replica(id, set.host, this, saved, nonce);
+        listener = listeners.apply(this);
+        committed = saved.committed().index();
+        firstCommit = committed;
+        relistParts();
+    }
+
+    /** For {@link Prefetch}. It may be out of date until the next tick, which costs only time. */
+    @Override
+    public Object[] parts() {
+        return parts;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void relistParts() {
+        List<Object> now = new ArrayList<>(parts.length);
+        replica.listParts(now);
+        if (leading) {
+            listener.listParts(now);
+        }
+        boolean same = now.size() == parts.length;
+        for (int i = 0; same && i < parts.length; i++) {
+            same = now.get(i) == parts[i];
+        }
+        if (!same) {
+            parts = now.toArray();
+        }
+    }
+
+    /** The index through which the store's indexes are complete. */
+    @Override
+    public long committed() {
+        return committed;
+    }
+
+    public boolean isAnswering() {
+        return answering;
+    }
+
+    /** Where an append should go instead, if that is known. From any thread. */
+    public Reply.@Nullable Failure redirection() {
+        int leader = ledBy;
+        return leader == 0 || dropped
+                ? null
+                : new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + Diagnosis.name(id), leader,
+                        loop.directory.version());
+    }
+
+    public boolean isDropped() {
+        return dropped;
+    }
+
+    @Override
+    public void committed(long index) {
+        loop.store.commit(id, index);
+        COMMITTED.lazySet(this, index);
+        if (leading || commitWaits != null) {
+            loop.later(afterCommit);
+        }
+    }
+
+    private void afterCommit() {
+        listener.onCommit();
+        wakeCommitWaits(committed);
+        if (id == Shards.DIRECTORY) {
+            set.directoryCommitted();
+        }
+    }
+
+    private void wakeCommitWaits(long through) {
+        if (commitWaits != null) {
+            List<CommitWait> due = new ArrayList<>();
+            removeCommitWaits(each -> each.index <= through && due.add(each));
+            due.forEach(each -> each.pause.wake());
+        }
+    }
+
+    private void removeCommitWaits(Predicate<CommitWait> done) {
+        if (commitWaits != null && commitWaits.removeIf(done) && commitWaits.isEmpty()) {
+            commitWaits = null;
+        }
+    }
+
+    /** Waits for the commit to reach an index. It also wakes if the replica is dropped. */
+    public void awaitCommit(long index, long deadline, Runnable woken, Runnable expired) {
+        if (commitWaits == null) {
+            commitWaits = new ArrayList<>(2);
+        }
+        commitWaits.add(new CommitWait(index, set.waits.until(deadline, woken, expired)));
+    }
+
+    /** Waits until this replica has committed everything that was committed anywhere before now. */
+    public void awaitFresh(long deadline, Runnable woken, Runnable expired) {
+        Waits.Wait wait = set.waits.until(deadline, woken, expired);
+        replica.whenFresh(() -> loop.later(wait::wake));
+    }
+
+    @Override
+    public void changed() {
+        if (!dropped) {
+            answering = replica.answers();
+            ledBy = otherLeader();
+            if (leading != replica.leads()) {
+                leading = replica.leads();
+                set.leadershipChanged(id, leading);
+            }
+            if (answering) {
+                set.becameSure();
+            }
+            set.timers.stir(id);
+            loop.later(listener::onChange);
+        }
+    }
+
+    private int otherLeader() {
+        return replica.isLed() && !replica.leads() ? replica.leader() : 0;
+    }
+
+    boolean tick() {
+        removeCommitWaits(each -> each.pause.isOver());
+        if (answering != replica.answers() || ledBy != otherLeader() || listener.waitInVain()) {
+            changed();
+        }
+        relistParts();
+        return replica.tick();
+    }
+
+    void drop() {
+        dropped = true;
+        answering = false;
+        replica.close();
+        set.leadershipChanged(id, false);
+        listener.onChange();
+        wakeCommitWaits(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void settled(Checkpoint checkpoint) {
+        loop.later(() -> set.report(Reports.settled(checkpoint)));
+    }
+
+    @Override
+    public void equivocated(Run run, long index) {
+        Equivocation.report(loop, run, index);
+    }
+
+    @Override
+    public void displaced() {
+        loop.alarm("another process is running as node " + loop.self() + "; stop one of the two");
+    }
+
+    /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
+    public Reply.Failure refusal() {
+        if (dropped || (replica.voice().standing() == Standing.SURE && !answering)) {
+            return set.misrouted(id);
+        }
+        String trouble = Diagnosis.of(replica, set.liveness);
+        return new Reply.Failure(ErrorCode.UNAVAILABLE,
+                trouble.isEmpty() ? Diagnosis.name(id) + " did not hear from a majority in time" : trouble,
+                otherLeader(), 0);
+    }
+
+    /** Waits briefly for seals beyond a majority, so that a proof outlives the retirement of a minority's keys. */
+    public void checkpoint(long index, CompletableFuture<Checkpoint> result) {
+        onceCommitted(index, result, position -> {
+            Runnable enough = replica.checkpointByAll(position, checkpoint -> loop.later(
+                    checkpoint == null ? () -> refuse(result) : () -> result.complete(checkpoint)));
+            set.waits.until(loop.now() + set.host.timing().retry() / 2, enough, enough);
+        });
+    }
+
+    public void freshCommit(CompletableFuture<Position> result) {
+        onceCommitted(0, result, result::complete);
+    }
+
+    /** Gives the position of an index, or with 0 that of a commit as new as this call; or else fails the result. */
+    private void onceCommitted(long index, CompletableFuture<?> result, Consumer<Position> then) {
+        Runnable refuse = () -> refuse(result);
+        Runnable give = () -> {
+            Position position = dropped ? null : replica.chain().position(index == 0 ? committed : index);
+            if (position == null) {
+                refuse.run();
+            } else {
+                then.accept(position);
+            }
+        };
+        long deadline = loop.now() + set.host.timing().patience();
+        if (!answering) {
+            refuse.run();
+        } else if (index == 0) {
+            awaitFresh(deadline, give, refuse);
+        } else if (index > committed) {
+            awaitCommit(index, deadline, give, refuse);
+        } else {
+            give.run();
+        }
+    }
+
+    private void refuse(CompletableFuture<?> result) {
+        result.completeExceptionally(new RefusedException(refusal()));
+    }
+}

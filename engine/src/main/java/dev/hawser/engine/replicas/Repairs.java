@@ -1,0 +1,172 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.consensus.Chain;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces entries that are found damaged on this disk with a peer's copy, and supplies such copies to peers. */
+public final class Repairs {
+    private static final int MAX_WANTED = 1024;
+    private static final int MAX_SERVING = 16;
+
+    /** Long enough to have asked every other member. */
+    private static final int OVERDUE_TURNS = Shards.MAX_MEMBERS + 1;
+
+    private record Place(int shard, long index) {}
+
+    private final Loop loop;
+    private final ShardTable hosted;
+    private final Flusher flusher;
+    /** Each with the turn in which it was found. */
+    private final Map<Place, Integer> wanted = new LinkedHashMap<>();
+    private int serving;
+    private int turn;
+
+    public Repairs(Loop loop, ShardTable hosted, Flusher flusher) {
+        this.loop = loop;
+        this.hosted = hosted;
+        this.flusher = flusher;
+    }
+
+    /** From any thread. */
+    public void found(DamagedException damage) {
+        loop.post(() -> {
+            Place place = new Place(damage.shard(), damage.index());
+            if (place.index > 0 && wanted.size() < MAX_WANTED && wanted.putIfAbsent(place, turn) == null) {
+                loop.alarm(damage.getMessage() + "; fetching it from another replica");
+                ask(place);
+            }
+        });
+    }
+
+    public void eachSecond() {
+        for (DamagedException damage = loop.store.pollDamage(); damage != null; damage = loop.store.pollDamage()) {
+            found(damage);
+        }
+        wanted.keySet().removeIf(place -> loop.store.slot(place.shard, place.index) == null);
+        turn++;
+        wanted.keySet().stream().limit(MAX_SERVING).forEach(this::ask);
+        wanted.entrySet().stream().limit(MAX_SERVING).filter(each -> turn - each.getValue() > OVERDUE_TURNS)
+                .forEach(each -> giveUpOn(each.getKey()));
+    }
+
+    /**
+     * No peer has a copy of a damaged entry. If it is uncommitted, a leader can neither send it nor commit past it,
+     * and its longer log would win every election.
+     */
+    private void giveUpOn(Place place) {
+        HostedShard shard = hosted.get(place.shard);
+        if (shard == null || !shard.replica.leads()) {
+            return;
+        }
+        Chain chain = shard.replica.chain();
+        if (place.index > shard.committed() && place.index <= chain.last().index()) {
+            long before = chain.beforeRunOf(place.index);
+            loop.<@Nullable Run>offload(() -> runIfSound(loop.store, place.shard, before), kept -> {
+                if (!shard.isDropped() && shard.replica.leads()
+                        && (kept == null ? before == 0 : chain.holds(kept.last().position()))) {
+                    shard.replica.loseEntriesAfter(before, kept == null ? null : kept.tip());
+                }
+            });
+        }
+    }
+
+    /** Asks for no repair. */
+    static @Nullable Run runIfSound(Store store, int shard, long index) {
+        try {
+            return store.run(shard, index);
+        } catch (DamagedException e) {
+            return null;
+        }
+    }
+
+    private void ask(Place place) {
+        int generation = loop.directory.settledGeneration(place.shard);
+        List<Integer> others = Objects.requireNonNull(loop.directory.voters(place.shard, generation)).stream()
+                .filter(node -> node != loop.self()).toList();
+        if (!others.isEmpty()) {
+            flusher.send(others.get(turn % others.size()), new Message.Fetch(place.shard, place.index));
+        }
+    }
+
+    void onFetch(int from, Message.Fetch fetch) {
+        if (serving == MAX_SERVING || fetch.index() == 0 || !loop.platform.hasRoom(from)) {
+            return;
+        }
+        serving++;
+        loop.<@Nullable Run>offload(() -> read(fetch), run -> {
+            serving--;
+            if (run != null) {
+                flusher.send(from, new Message.Copy(fetch.shard(), run));
+            }
+        });
+    }
+
+    private @Nullable Run read(Message.Fetch fetch) {
+        try {
+            return loop.store.run(fetch.shard(), fetch.index());
+        } catch (DamagedException damage) {
+            found(damage);
+            return null;
+        }
+    }
+
+    void onCopy(int from, Run run) {
+        Predicate<Place> covered = place -> place.shard == run.shard() && place.index >= run.first().index()
+                && place.index <= run.last().index();
+        if (wanted.keySet().stream().noneMatch(covered) || serving == MAX_SERVING) {
+            return;
+        }
+        serving++;
+        loop.offload(() -> leaderOf(run), leader -> {
+            serving--;
+            if (leader == 0) {
+                return;
+            }
+            // The hashes do not cover the seal, and a run under any other node's could never be sent on or audited.
+            if (run.seal().node() != leader) {
+                loop.counters.rejections().count(from, Rejection.NOT_LEADER);
+            } else if (!loop.store.repair(run)) {
+                loop.counters.rejections().count(from, Rejection.CONFLICT);
+            } else if (wanted.keySet().removeIf(covered)) {
+                loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, run.entries().size());
+            }
+        });
+    }
+
+    /** Who led the run's term, as the first entry of that term in this log says; 0 if that cannot be read. */
+    private int leaderOf(Run run) {
+        try {
+            long opening = 1;
+            for (long end = run.first().index(); opening < end;) {
+                long middle = (opening + end) >>> 1;
+                Store.Slot slot = loop.store.slot(run.shard(), middle);
+                if (slot != null && slot.position().term() < run.first().term()) {
+                    opening = middle + 1;
+                } else {
+                    end = middle;
+                }
+            }
+            Entry entry = opening == run.first().index() ? run.first() : loop.store.entry(run.shard(), opening);
+            return entry != null && entry.body() instanceof Control control ? control.proof().ballot().candidate() : 0;
+        } catch (DamagedException damage) {
+            found(damage);
+            return 0;
+        }
+    }
+}

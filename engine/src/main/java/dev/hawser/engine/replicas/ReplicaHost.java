@@ -1,0 +1,285 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.consensus.Host;
+import dev.hawser.consensus.Peers;
+import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.TailBudget;
+import dev.hawser.consensus.Timing;
+import dev.hawser.engine.flow.CampaignWindow;
+import dev.hawser.engine.flow.Throttle;
+import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.ProbeResult;
+import dev.hawser.engine.liveness.Pulse;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Pacer;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.protocol.trust.Membership;
+import dev.hawser.storage.Store;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
+public final class ReplicaHost implements Host, Peers {
+    private static final long CHORE_NANOS = 3_000_000;
+    /** A node that lags is handing its shards over, and their appends are slow until it has. */
+    private static final long LAGGING_CHORE_NANOS = CHORE_NANOS / 8;
+    /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
+    private static final int YIELDING = 8;
+    private static final int CHORES_AT_ONCE = 16;
+
+    final CampaignWindow campaigns;
+    final Throttle throttle;
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final Liveness liveness;
+    private final CatchUp catchUp;
+    private final Timing timing;
+    private final Map<Integer, Vouch> vouches = new HashMap<>();
+    private final Pacer pacer;
+    private final TailBudget tails;
+    private long nextChoreAt;
+    private long copiedAt;
+
+    public ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp, Pacer pacer) {
+        this.pacer = pacer;
+        copiedAt = loop.now();
+        throttle = new Throttle(loop.settings, loop.now());
+        this.loop = loop;
+        this.flusher = flusher;
+        this.liveness = liveness;
+        this.catchUp = catchUp;
+        timing = new Timing(loop.settings.failureNanos());
+        nextChoreAt = loop.now();
+        tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
+                + " uncommitted entries than this node has room for. If its shards are down, start their other members"
+                + " or raise `memory` here; if not, suspect that node"));
+        campaigns = new CampaignWindow(timing.patience() / 2);
+    }
+
+    public void remember(Vouch vouch) {
+        if (!vouch.acceptLoss()) {
+            vouches.put(vouch.node(), vouch);
+        }
+    }
+
+    @Nullable
+    Vouch ownVouch() {
+        return vouches.get(self());
+    }
+
+    @Override
+    public int self() {
+        return loop.self();
+    }
+
+    @Override
+    public long keyRank() {
+        return flusher.signer().enrolment().rank();
+    }
+
+    @Override
+    public Membership membership() {
+        return loop.directory;
+    }
+
+    @Override
+    public Peers peers() {
+        return this;
+    }
+
+    @Override
+    public Timing timing() {
+        return timing;
+    }
+
+    @Override
+    public long now() {
+        return loop.now();
+    }
+
+    @Override
+    public long resendAfter() {
+        return liveness.congestion() ? timing.patience() : timing.retry();
+    }
+
+    @Override
+    public long random() {
+        return loop.platform.random().nextLong();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        flusher.send(node, message);
+    }
+
+    @Override
+    public void seal(Hash statement, Consumer<Seal> then) {
+        flusher.seal(statement, then);
+    }
+
+    @Override
+    public void flushSoon(Replica replica) {
+        flusher.atFlush(replica);
+    }
+
+    @Override
+    public void append(Run run) {
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, run.entries().size());
+        loop.counters.add(Counters.Kind.BYTES_STORED, run.weight());
+        loop.store.append(run);
+    }
+
+    @Override
+    public boolean canAppend() {
+        return loop.store.health() == Store.Health.OK;
+    }
+
+    @Override
+    public boolean hasSpareRoom() {
+        return loop.store.spareBytes() > 0;
+    }
+
+    @Override
+    public boolean isSwamped() {
+        return liveness.isSwamped();
+    }
+
+    @Override
+    public TailBudget tails() {
+        return tails;
+    }
+
+    @Override
+    public void save(int shard, Promise promise) {
+        loop.store.save(shard, promise);
+    }
+
+    @Override
+    public void afterSync(Runnable task) {
+        flusher.afterSync(task);
+    }
+
+    @Override
+    public void afterSync(int shard, Runnable task) {
+        flusher.afterSync(shard, task);
+    }
+
+    @Override
+    public @Nullable Position storedPosition(int shard, long index) {
+        Store.Slot slot = loop.store.slot(shard, index);
+        return slot == null ? null : slot.position();
+    }
+
+    @Override
+    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
+        catchUp.load(shard, node, from, pastTerm, then);
+    }
+
+    @Override
+    public boolean mayStand(boolean preferred) {
+        return campaigns.take(preferred, loop.now());
+    }
+
+    @Override
+    public boolean mayStartChore() {
+        long waited = Math.min(loop.now() - nextChoreAt, CHORES_AT_ONCE * CHORE_NANOS);
+        if (waited >= 0) {
+            nextChoreAt = loop.now() - waited + (prompt(self()) ? CHORE_NANOS : LAGGING_CHORE_NANOS);
+        }
+        return waited >= 0;
+    }
+
+    @Override
+    public boolean mayStartCopy() {
+        long gap = (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
+        if (loop.now() - copiedAt < (throttle.appendsAreLate() ? YIELDING * gap : gap) || !mayStartChore()) {
+            return false;
+        }
+        copiedAt = loop.now();
+        return true;
+    }
+
+    @Override
+    public boolean reachable(int node) {
+        return liveness.reachable(node);
+    }
+
+    @Override
+    public boolean healthy(int node) {
+        return liveness.healthy(node);
+    }
+
+    @Override
+    public boolean diskFull(int node) {
+        return liveness.diskFull(node);
+    }
+
+    @Override
+    public boolean serving(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.diskFull() && !pulse.standsAside() && liveness.healthy(node);
+    }
+
+    @Override
+    public boolean probePending(int node) {
+        return liveness.clientAccess().foundAt(node) == ProbeResult.PENDING;
+    }
+
+    @Override
+    public boolean prompt(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.lagging() && serving(node);
+    }
+
+    @Override
+    public boolean keepsUp(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && !pulse.congested() && !pulse.diskFull() && liveness.healthy(node);
+    }
+
+    @Override
+    public boolean hasTimeToSpare(int node) {
+        return liveness.hasTimeToSpare(node);
+    }
+
+    @Override
+    public boolean leads(int node, int shard) {
+        Pulse pulse = liveness.of(node);
+        return pulse != null && pulse.led().get(Shards.ordinal(shard));
+    }
+
+    @Override
+    public boolean hasDirectory(int node, long version) {
+        return liveness.hasSyncedDirectory(node, version);
+    }
+
+    @Override
+    public long boot(int node) {
+        Pulse pulse = liveness.of(node);
+        return pulse == null ? 0 : pulse.boot();
+    }
+
+    @Override
+    public boolean hasRoom(int node) {
+        return flusher.hasRoom(node);
+    }
+
+    @Override
+    public boolean vouched(int node, long nonce) {
+        Vouch vouch = vouches.get(node);
+        return vouch != null && vouch.boot() == boot(node) && (nonce == vouch.boot() || nonce == vouch.nonce());
+    }
+}

@@ -1,0 +1,170 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.engine.flow.FairQueue;
+import dev.hawser.engine.flow.Throttle;
+import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Waits;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.gate.Verified;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Promise;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that this node holds: it makes and drops them as the directory says, and brings them their messages. */
+public final class ShardSet {
+    public final Loop loop;
+    private final ShardTable hosted;
+    private final Function<HostedShard, HostedShard.Listener> listeners;
+    public final Liveness liveness;
+    public final ReplicaHost host;
+    public final Waits waits;
+    public final Timers timers;
+    public final Repairs repairs;
+    public final Throttle throttle;
+    public final FairQueue fairQueue;
+
+    private final BitSet led = new BitSet();
+    private BitSet ledSnapshot = new BitSet();
+    private Consumer<byte[]> reports = _ -> {};
+    private Runnable directoryCommits = () -> {};
+    private volatile boolean anySure;
+
+    public ShardSet(Loop loop, ShardTable hosted, Liveness liveness, ReplicaHost host, Repairs repairs,
+            BiFunction<HostedShard, ShardSet, HostedShard.Listener> listeners) {
+        this.loop = loop;
+        this.hosted = hosted;
+        this.listeners = shard -> listeners.apply(shard, this);
+        this.liveness = liveness;
+        this.host = host;
+        this.repairs = repairs;
+        waits = new Waits(loop);
+        throttle = host.throttle;
+        fairQueue = new FairQueue(loop::now, throttle::targetNanos, loop::later);
+        timers = new Timers(loop, hosted);
+    }
+
+    /** Only a node's first boot may take an empty disk for new shards; at any other, it has lost them. */
+    public void start(long boot, boolean firstBoot, Consumer<byte[]> reports, Runnable directoryCommits) {
+        this.reports = reports;
+        this.directoryCommits = directoryCommits;
+        new TreeMap<>(loop.store.takeRecovered()).forEach((id, saved) -> add(id, saved, boot));
+        for (int id : loop.directory.hostedShards(loop.self())) {
+            if (get(id) == null) {
+                boolean founding = firstBoot && loop.directory.orderedGeneration(id) == 0;
+                addEmpty(id, founding ? Promise.FOUNDING : Promise.BLANK, boot);
+            }
+        }
+        reconcile(all().stream().map(shard -> shard.id).toList());
+    }
+
+    public void reconcile(Collection<Integer> ids) {
+        for (int id : new TreeSet<>(ids)) {
+            HostedShard shard = get(id);
+            if (loop.directory.hosts(id, loop.self())) {
+                timers.stir(id);
+                if (shard == null) {
+                    addEmpty(id, Promise.BLANK, loop.platform.random().nextLong());
+                }
+            } else if (shard != null
+                    && shard.replica.chain().roster().target() <= loop.directory.orderedGeneration(id)) {
+                // A directory copy that is older than the replica's own roster is no reason to delete anything.
+                hosted.remove(shard);
+                shard.drop();
+                loop.store.drop(id);
+            }
+        }
+    }
+
+    private void addEmpty(int id, Promise promise, long nonce) {
+        loop.store.save(id, promise);
+        add(id, SavedReplica.empty(loop.cluster(), id, promise), nonce);
+    }
+
+    private void add(int id, SavedReplica saved, long nonce) {
+        hosted.add(new HostedShard(id, this, saved, nonce, listeners));
+    }
+
+    /** From any thread. */
+    @Nullable
+    public HostedShard get(int id) {
+        return hosted.get(id);
+    }
+
+    public List<HostedShard> all() {
+        return hosted.all();
+    }
+
+    @Nullable
+    public Rejection receive(Verified verified, Message.ForShard message) {
+        HostedShard shard = get(message.shard());
+        if (shard == null) {
+            return Rejection.MISROUTED;
+        }
+        return switch (message) {
+            case Message.Fetch fetch -> {
+                repairs.onFetch(verified.from().node(), fetch);
+                yield null;
+            }
+            case Message.Copy copy -> {
+                repairs.onCopy(verified.from().node(), copy.run());
+                yield null;
+            }
+            default -> shard.replica.receive(verified);
+        };
+    }
+
+    /** From any thread. */
+    public Reply.Failure misrouted(int id) {
+        List<Integer> voters = loop.directory.voters(id, loop.directory.orderedGeneration(id));
+        int hint = voters == null ? 0 : voters.stream().filter(node -> node != loop.self()).findFirst().orElse(0);
+        return new Reply.Failure(ErrorCode.MISROUTED, "this node does not serve " + Diagnosis.name(id), hint,
+                loop.directory.version());
+    }
+
+    void leadershipChanged(int id, boolean leads) {
+        led.set(Shards.ordinal(id), leads);
+        if (leads) {
+            loop.counters.add(Counters.Kind.ELECTIONS_WON, 1);
+            host.campaigns.won();
+        }
+    }
+
+    /** A copy that is safe to hand to another thread. */
+    public BitSet led() {
+        if (!ledSnapshot.equals(led)) {
+            ledSnapshot = (BitSet) led.clone();
+        }
+        return ledSnapshot;
+    }
+
+    void becameSure() {
+        anySure = true;
+    }
+
+    /** Once any replica is sure, this node's directory is no older than the cluster's was when this node started. */
+    public boolean anySure() {
+        return anySure;
+    }
+
+    void report(byte[] record) {
+        reports.accept(record);
+    }
+
+    void directoryCommitted() {
+        directoryCommits.run();
+    }
+}

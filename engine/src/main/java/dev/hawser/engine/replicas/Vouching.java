@@ -1,0 +1,67 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Vouch;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Takes an operator's statement that this boot's disk was not restored, and shows it to peers. */
+public final class Vouching {
+    private final Loop loop;
+    private final Flusher flusher;
+    private final ShardSet shards;
+    private final Proofs proofs;
+    private final long boot;
+    private final Set<Long> usedNonces = new HashSet<>();
+
+    public Vouching(ShardSet shards, Flusher flusher, Proofs proofs, long boot) {
+        this.shards = shards;
+        this.flusher = flusher;
+        this.proofs = proofs;
+        this.boot = boot;
+        loop = shards.loop;
+    }
+
+    public Reply apply(Vouch vouch) {
+        if (vouch.node() != loop.self() || vouch.boot() != boot || proofs.check(vouch) != null) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN,
+                    "the statement is not the current authority's, or not about this boot of this node");
+        }
+        if (!usedNonces.add(vouch.nonce())) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
+        }
+        shards.host.remember(vouch);
+        showToAll();
+        long changed = 0;
+        for (HostedShard shard : shards.all()) {
+            changed += shard.replica.vouch(vouch) ? 1 : 0;
+        }
+        return new Reply.Result(Long.toString(changed).getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** A peer may have missed it, and counts this node's votes only once it has seen it. */
+    public void eachSecond() {
+        if (shards.host.ownVouch() != null
+                && shards.all().stream().anyMatch(shard -> shard.replica.voice().standing() == Standing.VOUCHED)) {
+            showToAll();
+        }
+    }
+
+    private void showToAll() {
+        shards.liveness.peers(_ -> true).forEach(this::show);
+    }
+
+    public void show(int node) {
+        Vouch vouch = shards.host.ownVouch();
+        if (vouch != null) {
+            flusher.send(node, new Message.Vouched(vouch));
+        }
+    }
+}

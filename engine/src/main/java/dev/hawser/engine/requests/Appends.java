@@ -1,0 +1,316 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
+import dev.hawser.engine.flow.Quotas;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Waits;
+import dev.hawser.engine.replicas.Diagnosis;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Token;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's appends: exactly once by event id, optionally at an expected version. An append that begins with stored
+ * events is cut down to the others (see {@link Overlap}). "Duplicate" and "conflict" are answers about the log, so
+ * they come only from committed entries, and a version conflict only after a fresh proof.
+ */
+public final class Appends implements HostedShard.Listener {
+    /** Bounds what a catch-up message must be able to hold. */
+    private static final long WINDOW_BYTES = 6 << 20;
+
+    private final HostedShard shard;
+    private final ShardSet set;
+    private final Loop loop;
+    private final Proposals proposals;
+    /** In log order, all of one term. */
+    private final ArrayDeque<PendingAppend> proposed = new ArrayDeque<>(2);
+    /** Waiting for a leader to be known or ready. */
+    private final List<Waits.Wait> parked = new ArrayList<>(0);
+    private final Quotas quotas = new Quotas();
+    private long proposedBytes;
+    /** Of the last term in which this replica proposed. */
+    private @Nullable RecentStreams written;
+
+    public Appends(HostedShard shard, ShardSet set, Proposals proposals) {
+        this.shard = shard;
+        this.set = set;
+        this.proposals = proposals;
+        loop = set.loop;
+    }
+
+    /** The engine makes one of these the listener of every shard. */
+    public static Appends of(HostedShard shard) {
+        return (Appends) shard.listener;
+    }
+
+    /** See {@link Replica#listParts}. */
+    @Override
+    public void listParts(List<Object> parts) {
+        Collections.addAll(parts, this, proposed, quotas);
+        if (written != null) {
+            parts.add(written);
+        }
+    }
+
+    public void submit(PendingAppend append) {
+        if (!append.isStillAllowed()) {
+            return;
+        }
+        if (shard.isDropped() || !shard.replica.takesProposals()) {
+            redirect(append);
+        } else if (!isRepeat(append)) {
+            PendingAppend newest = proposals.newest(append.draft.streamKey());
+            long version = newest != null ? newest.lastVersion : committedVersion(append);
+            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedByDraft() == version) {
+                admit(append, newest, version);
+            } else {
+                conflict(append, newest);
+            }
+        }
+    }
+
+    /** Applies the rules that depend on what the stream holds. */
+    private void admit(PendingAppend append, @Nullable PendingAppend newest, long version) {
+        String problem = version == 0 ? Limits.newStreamProblem(append.draft.stream()) : null;
+        if (problem != null) {
+            append.refuse(ErrorCode.BAD_REQUEST, problem);
+        } else if (!PositionSaves.isSave(append.draft) || append.checkedAgainst == version) {
+            propose(append, version + 1);
+        } else if (newest != null) {
+            retryAfter(newest, append);
+        } else {
+            loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> checkSave(append, version)));
+        }
+    }
+
+    /** Returns the refusal, or null if the save goes back to the loop. */
+    private @Nullable Reply checkSave(PendingAppend save, long version) {
+        Reply refusal = PositionSaves.refusal(loop, shard.id, save, version);
+        if (refusal == null) {
+            save.checkedAgainst = version;
+            loop.post(() -> submit(save));
+        } else if (!save.provedFresh) {
+            loop.post(() -> retryWhenFresh(save));
+        } else {
+            return refusal;
+        }
+        return null;
+    }
+
+    private long committedVersion(PendingAppend append) {
+        return precedents(append).version();
+    }
+
+    private Precedents precedents(PendingAppend append) {
+        if (append.precedents == null || !stillHold(append.precedents, append.draft)) {
+            append.precedents = Precedents.of(loop.store, shard, append.draft);
+        }
+        return append.precedents;
+    }
+
+    private boolean stillHold(Precedents precedents, Draft draft) {
+        RecentStreams recent = writtenThisTerm();
+        return precedents.committed() == shard.committed()
+                || (recent != null && recent.unchangedSince(draft.streamKey(), precedents.committed()));
+    }
+
+    private @Nullable RecentStreams writtenThisTerm() {
+        return written != null && written.term() == shard.replica.term() ? written : null;
+    }
+
+    private void redirect(PendingAppend append) {
+        Replica replica = shard.replica;
+        Reply.Failure elsewhere = shard.redirection();
+        Reply.Failure noRoom = shard.isDropped() ? null : FullDisks.refusal(replica, set, 0);
+        if (elsewhere != null) {
+            append.answer(elsewhere);
+        } else if (noRoom != null) {
+            append.answer(noRoom);
+        } else if (shard.isDropped() || !replica.reachesMajority() || !(shard.isAnswering() || replica.leads())) {
+            append.answer(shard.refusal());
+        } else {
+            // An election is under way. Its end answers sooner than the client's next guess would.
+            parked.removeIf(Waits.Wait::isOver);
+            parked.add(set.waits.until(append.deadline, () -> submit(append), () -> append.answer(shard.refusal())));
+        }
+    }
+
+    /** Returns whether one of the ids is taken, in which case the append is dealt with. */
+    private boolean isRepeat(PendingAppend append) {
+        for (Id128 key : append.draft.eventKeys()) {
+            PendingAppend first = proposals.holding(key);
+            if (first != null) {
+                retryAfter(first, append);
+                return true;
+            }
+        }
+        boolean repeats = precedents(append).repeats();
+        if (repeats) {
+            compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.draft, append.stored), false);
+        }
+        return repeats;
+    }
+
+    /** Away from the loop, a page at a time, so that a long comparison takes turns with reads. */
+    private void compare(PendingAppend append, Overlap overlap, boolean bulk) {
+        loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, () -> {
+            if (overlap.advance()) {
+                return conclude(append, overlap);
+            }
+            compare(append, overlap, true);
+            return null;
+        }));
+    }
+
+    /** Returns the reply, or null if the append has new events and goes back to the loop with only those. */
+    private @Nullable Reply conclude(PendingAppend append, Overlap overlap) {
+        Reply conflict = overlap.conflict();
+        if (conflict != null) {
+            return conflict;
+        }
+        Draft rest = overlap.rest();
+        if (rest == null) {
+            StoredPrefix all = Objects.requireNonNull(overlap.prefix());
+            loop.counters.add(Counters.Kind.DUPLICATES, 1);
+            return appended(append, all.lastVersion(), all.lastEntry(), 0);
+        }
+        append.stored = overlap.prefix();
+        append.draft = rest;
+        append.precedents = Precedents.ahead(loop.store, shard, rest);
+        loop.post(() -> set.fairQueue.submit(rest.tenantId(), () -> submit(append)));
+        return null;
+    }
+
+    private void conflict(PendingAppend append, @Nullable PendingAppend newest) {
+        long version = committedVersion(append);
+        if (newest != null && version == append.expectedByDraft()) {
+            retryAfter(newest, append);
+        } else if (append.provedFresh) {
+            append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT, whyNot(append, version), 0, version));
+        } else {
+            retryWhenFresh(append);
+        }
+    }
+
+    private void retryWhenFresh(PendingAppend append) {
+        shard.awaitFresh(append.deadline, () -> {
+            append.provedFresh = true;
+            submit(append);
+        }, () -> append.answer(shard.refusal()));
+    }
+
+    private static String whyNot(PendingAppend append, long version) {
+        StoredPrefix stored = append.stored;
+        if (stored == null) {
+            return "the stream is at version " + version + ", not " + append.expectedVersion;
+        }
+        return "the stream is at version " + version + ", and already has this append's events up to '"
+                + stored.lastId() + "', which is version " + stored.lastVersion()
+                + "; the others are added only if those directly follow version " + append.expectedVersion
+                + " and end the stream";
+    }
+
+    private void retryAfter(PendingAppend earlier, PendingAppend append) {
+        shard.awaitCommit(Objects.requireNonNull(earlier.position).index(), append.deadline, () -> submit(append),
+                () -> append.answer(shard.refusal()));
+    }
+
+    private void propose(PendingAppend append, long firstVersion) {
+        Draft draft = append.draft;
+        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, draft.weight());
+        if (noRoom != null) {
+            append.answer(noRoom);
+        } else if (proposedBytes + draft.weight() > WINDOW_BYTES) {
+            append.refuse(ErrorCode.OVERLOADED, Diagnosis.name(shard.id) + " has too many appends in flight");
+        } else if (!quotas.spend(draft.tenantId(), append.bytesPerSecond, draft.weight(), loop.now())) {
+            append.refuse(ErrorCode.OVERLOADED,
+                    "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second on this shard");
+        } else {
+            Batch batch = new Batch(firstVersion, loop.platform.wallMillis(), draft);
+            append.position = shard.replica.propose(batch);
+            append.lastVersion = batch.lastVersion();
+            remember(draft, append.position);
+            proposed.add(append);
+            proposedBytes += draft.weight();
+            proposals.add(append);
+            append.proposedAt = loop.now();
+            set.fairQueue.proposed(draft.tenantId(), draft.weight());
+        }
+    }
+
+    private void remember(Draft draft, Position position) {
+        if (written == null || written.term() != position.term()) {
+            written = new RecentStreams(position.term(), position.index() - 1);
+        }
+        written.wrote(draft.streamKey(), position.index());
+    }
+
+    /** An entry at a waiting append's index may be another leader's, so the hash decides. */
+    @Override
+    public void onCommit() {
+        while (!proposed.isEmpty() && !shard.isDropped()) {
+            Position position = Objects.requireNonNull(proposed.getFirst().position);
+            if (position.index() > shard.committed() || !shard.replica.chain().holds(position)) {
+                return;
+            }
+            PendingAppend append = release();
+            loop.counters.add(Counters.Kind.APPENDS, 1);
+            set.throttle.served(loop.now() - append.arrivedAt);
+            append.answer(appended(append, append.lastVersion, position, append.draft.eventKeys().size()));
+        }
+    }
+
+    @Override
+    public void onChange() {
+        onCommit();
+        if (shard.isDropped() || !shard.replica.leads() || writtenThisTerm() == null) {
+            while (!proposed.isEmpty()) {
+                release().refuse(ErrorCode.OUTCOME_UNKNOWN,
+                        "the leader changed before the append was confirmed; retry it with the same event ids");
+            }
+        }
+        if (!parked.isEmpty()) {
+            List<Waits.Wait> waiting = List.copyOf(parked);
+            parked.clear();
+            waiting.forEach(Waits.Wait::wake);
+        }
+    }
+
+    /** Whether appends wait for an election whose end this node can no longer hear of. */
+    @Override
+    public boolean waitInVain() {
+        return !parked.isEmpty() && !shard.replica.reachesMajority();
+    }
+
+    private PendingAppend release() {
+        PendingAppend append = proposed.removeFirst();
+        proposedBytes -= append.draft.weight();
+        proposals.remove(append);
+        set.fairQueue.ended(append.draft.tenantId(), append.draft.weight(), loop.now() - append.proposedAt);
+        return append;
+    }
+
+    private Reply appended(PendingAppend append, long version, Position position, int added) {
+        // The directory's entries belong to no tenant, and nothing reads them by token.
+        String token = shard.id == Shards.DIRECTORY
+                ? ""
+                : new Token(shard.id, position).encode(loop.cluster(), append.draft.tenantId());
+        return new Reply.Appended(version, token, added);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares an append with the committed events that have its ids. However they were grouped, they must be its first
+ * events, with the same content and in the same order. Anything else is a conflict, which no later entry can undo.
+ * It waits for the disk, so it never runs on the loop.
+ */
+final class Overlap {
+    private static final int NAMED_IDS = 5;
+
+    private final Store store;
+    private final int shard;
+    private final long committed;
+    private final Draft draft;
+    private final List<String> changed = new ArrayList<>();
+    private final List<String> misplaced = new ArrayList<>();
+    private @Nullable StoredPrefix prefix;
+    private int compared;
+    private int firstNew;
+    /** The id that the append puts before the first misplaced one. */
+    private String overtaken = "";
+
+    /**
+     * @param committed entries after it are ignored, so that all the lookups see one state of the log
+     * @param prefix the events that came before the draft's in the request, and are known to be stored
+     */
+    Overlap(Store store, int shard, long committed, Draft draft, @Nullable StoredPrefix prefix) {
+        this.store = store;
+        this.shard = shard;
+        this.committed = committed;
+        this.draft = draft;
+        this.prefix = prefix;
+        firstNew = draft.eventKeys().size();
+    }
+
+    /** Reads about a page of entries, since each id may be in a large one. Returns whether all are compared. */
+    boolean advance() {
+        Entry entry = null;
+        for (long bytes = 0; compared < draft.eventKeys().size(); compared++) {
+            long index = store.findEvent(shard, draft.eventKeys().get(compared));
+            if (index == 0 || index > committed) {
+                firstNew = Math.min(firstNew, compared);
+                continue;
+            }
+            if (entry == null || entry.index() != index) {
+                if (bytes >= Limits.PAGE_BYTES) {
+                    return false;
+                }
+                entry = Pages.entry(store, shard, index);
+                bytes += entry.body().weight();
+            }
+            compareWith(entry);
+        }
+        return true;
+    }
+
+    private void compareWith(Entry entry) {
+        if (!(entry.body() instanceof Batch batch)) {
+            throw new DamagedException(shard, 0);
+        }
+        int place = batch.draft().eventKeys().indexOf(draft.eventKeys().get(compared));
+        if (place < 0) {
+            throw new DamagedException(shard, 0);
+        }
+        Event event = draft.events().get(compared);
+        long version = batch.firstVersion() + place;
+        if (!event.repeats(batch.draft().events().get(place))) {
+            changed.add(event.id());
+        } else if (firstNew < compared) {
+            misplace(event, draft.events().get(firstNew).id());
+        } else if (prefix == null) {
+            prefix = new StoredPrefix(1, version, version, event.id(), entry.position());
+        } else if (version < prefix.lastVersion()) {
+            misplace(event, prefix.lastId());
+        } else {
+            prefix = new StoredPrefix(prefix.count() + 1, prefix.firstVersion(), version, event.id(), entry.position());
+        }
+    }
+
+    private void misplace(Event event, String after) {
+        overtaken = misplaced.isEmpty() ? after : overtaken;
+        misplaced.add(event.id());
+    }
+
+    Reply.@Nullable Failure conflict() {
+        if (!changed.isEmpty()) {
+            return Reply.Failure.of(ErrorCode.ID_CONFLICT,
+                    "the stream already has " + named(changed) + " with other content");
+        }
+        return misplaced.isEmpty()
+                ? null
+                : Reply.Failure.of(ErrorCode.ID_CONFLICT,
+                        "the stream already has " + named(misplaced) + ", but not after '"
+                                + overtaken + "' as in this append; a retry must keep the order of its events");
+    }
+
+    private static String named(List<String> ids) {
+        return (ids.size() == 1 ? "the id " : "the ids ")
+                + ids.stream().limit(NAMED_IDS).map(id -> "'" + id + "'").collect(Collectors.joining(", "))
+                + (ids.size() > NAMED_IDS ? " and " + (ids.size() - NAMED_IDS) + " more" : "");
+    }
+
+    /** Null only if the replica has been dropped, and with it the ids. */
+    @Nullable
+    StoredPrefix prefix() {
+        return prefix;
+    }
+
+    /** The events that follow the prefix, or null if there are none. */
+    @Nullable
+    Draft rest() {
+        List<Event> rest = draft.events().subList(firstNew, draft.events().size());
+        return rest.isEmpty() ? null : new Draft(draft.tenantId(), draft.tenant(), draft.stream(), draft.salt(), rest);
+    }
+}

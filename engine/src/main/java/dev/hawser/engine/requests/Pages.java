@@ -1,0 +1,212 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the replies to reads from committed entries. It may wait for the disk, so it never runs on the loop. */
+public final class Pages {
+    static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
+            "the token does not name a committed entry of this tenant in this cluster, or is in a newer format");
+    static final Reply.Failure OTHER_HISTORY = Reply.Failure.of(ErrorCode.BAD_TOKEN,
+            "the cursor names an entry that this log does not hold, as after the cluster is put back from an older copy;"
+                    + " events that its reader saw may be gone, so resume from an earlier cursor, or from the start");
+    /** How many neighbours' entries one page of a feed passes over. */
+    private static final int FEED_SCAN_ENTRIES = 50_000;
+    private static final int SHORT_PAGE_EVENTS = 16;
+
+    private final Loop loop;
+    private final Store store;
+
+    Pages(Loop loop) {
+        this.loop = loop;
+        store = loop.store;
+    }
+
+    /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
+    static void serve(HostedShard shard, ShardSet set, Pending pending, Supplier<@Nullable Reply> build) {
+        Reply reply;
+        try {
+            if (!pending.isStillAllowed()) {
+                return;
+            }
+            reply = build.get();
+        } catch (DamagedException damage) {
+            if (!shard.isDropped()) {
+                set.repairs.found(damage);
+                if (damage.index() == 0 && set.loop.store.health() != Store.Health.FAILED) {
+                    set.loop.requestFailed(damage); // The index is sound by its own checks, and yet wrong.
+                }
+            }
+            reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
+        } catch (RuntimeException | InternalError unexpected) {
+            reply = set.loop.requestFailed(unexpected);
+        }
+        if (reply != null) {
+            pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);
+        }
+    }
+
+    /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
+    public static Entry entry(Store store, int shard, long index) {
+        Entry entry = index == 0 ? null : store.entry(shard, index);
+        if (entry == null) {
+            throw new DamagedException(shard, 0);
+        }
+        return entry;
+    }
+
+    private Store.Slot slot(int shard, long index) {
+        Store.Slot slot = store.slot(shard, index);
+        if (slot == null) {
+            throw new DamagedException(shard, 0);
+        }
+        return slot;
+    }
+
+    /** Whether the page will be long, and so must not hold up short reads. */
+    boolean isScan(int shard, Request.Read read, Tenant tenant) {
+        if (read.limit() <= SHORT_PAGE_EVENTS) {
+            return false;
+        }
+        long head = store.head(shard, Draft.streamKey(tenant.id(), read.stream())).version();
+        long first = firstVersion(read, head);
+        return (read.backward() ? first : head - first + 1) > SHORT_PAGE_EVENTS;
+    }
+
+    private static long firstVersion(Request.Read read, long head) {
+        return read.backward() ? (read.from() == 0 ? head : Math.min(read.from(), head)) : Math.max(1, read.from());
+    }
+
+    Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token, PendingRead pending) {
+        Position seen = token == null ? Position.origin(loop.cluster(), shard) : token.position();
+        if (token != null && !names(token, tenant)) {
+            return BAD_TOKEN;
+        }
+        Id128 key = Draft.streamKey(tenant.id(), read.stream());
+        Store.Head head = store.head(shard, key);
+        int step = read.backward() ? -1 : 1;
+        long version = firstVersion(read, head.version());
+        List<StoredEvent> events = new ArrayList<>();
+        long bytes = 0;
+        long memory = 0;
+        while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
+            long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
+            // Indexes are derived data: what they point at must itself say that it is what was asked for.
+            if (!(entry(store, shard, index).body() instanceof Batch batch && batch.draft().streamKey().equals(key)
+                    && version >= batch.firstVersion() && version <= batch.lastVersion())) {
+                throw new DamagedException(shard, 0);
+            }
+            for (; version >= batch.firstVersion() && version <= batch.lastVersion()
+                    && events.size() < read.limit(); version += step) {
+                events.add(batch.stored(version, index));
+                bytes += 64 + events.getLast().event().data().length;
+                memory += Footprint.of(events.getLast());
+            }
+            if (!pending.mayKeep(memory)) {
+                return pending.outOfMemory();
+            }
+        }
+        String next = token != null && head.index() <= seen.index()
+                ? Objects.requireNonNull(read.token())
+                : new Token(shard, head.index() == 0 ? seen : slot(shard, head.index()).position())
+                        .encode(loop.cluster(), tenant.id());
+        loop.counters.add(Counters.Kind.READS, 1);
+        return new Reply.Page(events, version > head.version() ? 0 : version, head.version(), next, loop.self());
+    }
+
+    private boolean names(Token token, Tenant tenant) {
+        if (token.position().index() == 0) {
+            return token.position().equals(Position.origin(loop.cluster(), token.shard()));
+        }
+        Store.Slot slot = slot(token.shard(), token.position().index());
+        return slot.position().equals(token.position()) && slot.owner() == tenant.id().high();
+    }
+
+    /** Whether this replica has committed that very entry. */
+    boolean holds(HostedShard shard, Anchor seen) {
+        return seen.index() <= shard.committed() && seen.matches(anchor(shard.id, seen.index()));
+    }
+
+    /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */
+    private Anchor anchor(int shard, long index) {
+        return index == 0 ? Anchor.START : slot(shard, index).position().anchor();
+    }
+
+    private void addAnchor(List<Anchor> anchors, int shard, long index) {
+        if (anchors.isEmpty() || anchors.getLast().index() < index) {
+            anchors.add(anchor(shard, index));
+        }
+    }
+
+    /** With a limit of 0 it stops before the first event, and says that there is more. */
+    Reply feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after, PendingRead pending) {
+        long committed = shard.committed();
+        long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
+        List<StoredEvent> events = new ArrayList<>();
+        long bytes = 0;
+        long memory = 0;
+        List<Anchor> anchors = new ArrayList<>();
+        if (after <= committed) {
+            addAnchor(anchors, shard.id, after);
+        }
+        long through = after;
+        for (; through < end; through++) {
+            Store.Slot slot = slot(shard.id, through + 1);
+            long owner = slot.owner();
+            if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
+                continue;
+            }
+            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
+                break;
+            }
+            // A reader can stop after one of its entries, and another page can end just before one.
+            addAnchor(anchors, shard.id, through);
+            anchors.add(slot.position().anchor());
+            if (entry(store, shard.id, through + 1).body() instanceof Batch batch) {
+                bytes += batch.weight();
+                if (isPartOf(batch.draft(), feed, tenant)) {
+                    for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
+                        events.add(batch.stored(version, through + 1));
+                        memory += Footprint.of(events.getLast());
+                    }
+                }
+            }
+            if (!pending.mayKeep(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
+                return pending.outOfMemory();
+            }
+        }
+        if (through > after) {
+            addAnchor(anchors, shard.id, through);
+        }
+        return new Reply.FeedPage(events, through, through < committed, anchors);
+    }
+
+    /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
+    private boolean isPartOf(Draft draft, Request.Feed feed, @Nullable Tenant tenant) {
+        return (tenant == null || draft.tenantId().equals(tenant.id())) && loop.directory.belongs(feed.shard(), draft)
+                && (feed.stream() == null || feed.stream().equals(draft.stream()));
+    }
+}

@@ -1,0 +1,43 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client's request that has passed the door, and is answered exactly once. One thread has it at a time. */
+class Pending {
+    private final Directory directory;
+    private final @Nullable String key;
+    private final long checkedAtVersion;
+    private final Consumer<Reply> reply;
+    private boolean answered;
+
+    /** {@code key} is null for the node's own requests; it was valid at {@code checkedAtVersion} or later. */
+    Pending(Directory directory, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply) {
+        this.directory = directory;
+        this.key = key;
+        this.checkedAtVersion = checkedAtVersion;
+        this.reply = reply;
+    }
+
+    final void answer(Reply answer) {
+        if (!answered) {
+            answered = true;
+            reply.accept(answer);
+        }
+    }
+
+    final void refuse(ErrorCode code, String message) {
+        answer(Reply.Failure.of(code, message));
+    }
+
+    /** Refuses the request if its credential has been revoked while it waited, and returns whether it may go on. */
+    final boolean isStillAllowed() {
+        if (key != null && directory.version() != checkedAtVersion && directory.authenticate(key) == null) {
+            answer(FrontDoor.UNAUTHENTICATED);
+        }
+        return !answered;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.storage.DamagedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a named position may be saved as. The shard's leader decides, so the rule holds for every client, also for one
+ * whose credential cannot read the position.
+ */
+final class PositionSaves {
+    private PositionSaves() {}
+
+    static boolean isSave(Draft draft) {
+        return draft.stream().startsWith(Limits.POSITION_PREFIX);
+    }
+
+    /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */
+    static Reply.@Nullable Failure refusal(Loop loop, int shard, PendingAppend save, long version) {
+        Draft draft = save.draft;
+        String cluster = loop.cluster().toString();
+        Cursor next = decode(draft.events().getFirst().text(), new Cursor.Feed(cluster, draft.tenant(), null));
+        if (next == null) {
+            return badToken("this is not a cursor of this tenant's feed, of one of its streams or of all tenants;"
+                    + " save one that the feed has just returned");
+        }
+        if (version == 0) {
+            return null;
+        }
+        // Only a caller who has seen what the position holds can name its version.
+        boolean deliberate = save.expectedVersion != Request.Append.ANY_VERSION;
+        Cursor saved = decode(savedText(loop, shard, draft, version),
+                new Cursor.Feed(cluster, draft.tenant(), next.feed().stream()));
+        if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
+            return badToken("this position holds a cursor of another feed; give each feed's position its own name");
+        }
+        if (saved != null && !deliberate && next.isBehind(saved)) {
+            return new Reply.Failure(ErrorCode.VERSION_CONFLICT, "the position is already past this cursor, so another"
+                    + " reader may be using it; to rewind it, give the expected version " + version, 0, version);
+        }
+        return null;
+    }
+
+    /** A tenant may also keep the position of a reader of all tenants. */
+    private static @Nullable Cursor decode(String text, Cursor.Feed likely) {
+        Cursor cursor = Cursor.decode(text, likely);
+        if (cursor == null && likely.stream() != null) {
+            cursor = Cursor.decode(text, new Cursor.Feed(likely.cluster(), likely.tenant(), null));
+        }
+        return cursor != null ? cursor : Cursor.decode(text, new Cursor.Feed(likely.cluster(), null, null));
+    }
+
+    private static String savedText(Loop loop, int shard, Draft draft, long version) {
+        long index = loop.store.findVersion(shard, draft.streamKey(), version);
+        if (Pages.entry(loop.store, shard, index).body() instanceof Batch batch
+                && batch.draft().streamKey().equals(draft.streamKey()) && batch.lastVersion() == version) {
+            return batch.draft().events().getLast().text();
+        }
+        throw new DamagedException(shard, 0);
+    }
+
+    private static Reply.Failure badToken(String message) {
+        return Reply.Failure.of(ErrorCode.BAD_TOKEN, message);
+    }
+}

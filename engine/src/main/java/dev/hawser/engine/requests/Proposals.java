@@ -1,0 +1,36 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.protocol.ids.Id128;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The streams and event ids of appends that this node has proposed and not yet seen committed. */
+public final class Proposals {
+    private final Map<Id128, PendingAppend> newestOfStream = new HashMap<>();
+    private final Map<Id128, PendingAppend> byEvent = new HashMap<>();
+
+    void add(PendingAppend append) {
+        newestOfStream.put(append.draft.streamKey(), append);
+        for (Id128 key : append.draft.eventKeys()) {
+            byEvent.put(key, append);
+        }
+    }
+
+    void remove(PendingAppend append) {
+        newestOfStream.remove(append.draft.streamKey(), append);
+        for (Id128 key : append.draft.eventKeys()) {
+            byEvent.remove(key);
+        }
+    }
+
+    @Nullable
+    PendingAppend newest(Id128 streamKey) {
+        return newestOfStream.get(streamKey);
+    }
+
+    @Nullable
+    PendingAppend holding(Id128 eventKey) {
+        return byEvent.get(eventKey);
+    }
+}

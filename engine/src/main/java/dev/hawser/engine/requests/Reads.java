@@ -1,0 +1,139 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.pools.Resource;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.log.Token;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
+final class Reads {
+    private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
+    /** Even a read of one event may take a megabyte, so a payer with more reads than this waits for its turn. */
+    private static final int FEW_READS = 32;
+
+    private record FeedRead(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant,
+            long deadline) {}
+
+    private final ShardSet set;
+    private final Loop loop;
+    private final Pages pages;
+
+    Reads(ShardSet set) {
+        this.set = set;
+        loop = set.loop;
+        pages = new Pages(loop);
+    }
+
+    /** From any thread. A token read of a replica that is far enough on never visits the loop. */
+    void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
+        Token own = token != null && token.shard() == shard.id ? token : null;
+        Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own, pending);
+        Runnable serve = () -> offload(shard, pending,
+                () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
+        if (own == null) {
+            whenFresh(shard, pending, serve);
+        } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
+            serve.run();
+        } else {
+            whenCommitted(shard, pending, own.position().index(), 2 * loop.settings.failureNanos(), serve,
+                    () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry"));
+        }
+    }
+
+    private void offload(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
+        if (pending.reservation.payersTotal(Resource.READS) <= FEW_READS) {
+            loop.platform.offload(false, () -> Pages.serve(shard, set, pending, build));
+        } else {
+            inTurn(shard, pending, build);
+        }
+    }
+
+    private void inTurn(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
+        loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending,
+                () -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.get()));
+    }
+
+    /** Returns the refusal, if the payer has too many long pages under way. */
+    private @Nullable Reply scanLater(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> page) {
+        if (!pending.reservation.add(Resource.BULK_READS, 1)) {
+            return pending.reservation.refusal(Resource.BULK_READS);
+        }
+        inTurn(shard, pending, page);
+        return null;
+    }
+
+    /** From any thread. */
+    void feed(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant) {
+        long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
+        FeedRead read = new FeedRead(shard, pending, feed, tenant, loop.platform.nanos() + wait);
+        Runnable begin = () -> scan(read, feed.after());
+        Runnable beginFresh = () -> whenFresh(shard, pending, begin);
+        if (wait == 0) {
+            beginFresh.run();
+        } else {
+            // Only a majority can tell a replica that lags the reader from a log that is shorter than the one it read.
+            whenCommitted(shard, pending, feed.seen().index(), Math.min(wait, loop.settings.failureNanos()), begin,
+                    beginFresh);
+        }
+    }
+
+    /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
+    private void scan(FeedRead read, long after) {
+        inTurn(read.shard, read.pending, () -> {
+            if (!pages.holds(read.shard, read.feed.seen())) {
+                return Pages.OTHER_HISTORY;
+            }
+            Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
+            if (!(reply instanceof Reply.FeedPage page)) {
+                return reply;
+            }
+            boolean timeIsUp = read.deadline - loop.platform.nanos() <= 0 && page.through() > after;
+            if (!page.events().isEmpty() || page.more() || read.feed.waitMillis() == 0 || timeIsUp) {
+                loop.counters.add(Counters.Kind.FEED_PAGES, 1);
+                return page;
+            }
+            awaitMore(read, page);
+            return null;
+        });
+    }
+
+    private void awaitMore(FeedRead read, Reply.FeedPage empty) {
+        HostedShard shard = read.shard;
+        // A replica that has lost its leader would look like a quiet shard for ever.
+        whenCommitted(shard, read.pending, empty.through() + 1, read.deadline - loop.platform.nanos(),
+                () -> scan(read, empty.through()),
+                () -> read.pending.answer(shard.isAnswering() && shard.replica.isLed() ? empty : shard.refusal()));
+    }
+
+    private void whenFresh(HostedShard shard, Pending pending, Runnable serve) {
+        loop.post(() -> {
+            if (shard.isAnswering() && shard.replica.reachesMajority()) {
+                shard.awaitFresh(loop.now() + 3 * loop.settings.failureNanos(), serve,
+                        () -> pending.answer(shard.refusal()));
+            } else {
+                pending.answer(shard.refusal());
+            }
+        });
+    }
+
+    private void whenCommitted(HostedShard shard, Pending pending, long index, long patience, Runnable serve,
+            Runnable expired) {
+        loop.post(() -> {
+            if (!shard.isAnswering()) {
+                pending.answer(shard.refusal());
+            } else if (shard.committed() >= index) {
+                serve.run();
+            } else {
+                shard.awaitCommit(index, loop.now() + patience, serve, expired);
+            }
+        });
+    }
+}

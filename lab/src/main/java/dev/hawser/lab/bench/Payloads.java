@@ -1,0 +1,46 @@
+package dev.hawser.lab.bench;
+
+import dev.hawser.api.Event;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Incompressible events that describe themselves: any event read back can be checked with nothing kept. */
+record Payloads(long seed) {
+    private static final String TYPE = "Bench";
+    private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The event that is number {@code sequence} among those sent to a stream. */
+    Event event(int stream, int sequence, int bytes) {
+        long state = mix(seed + mix((long) stream << 32 | sequence));
+        String id = sequence + "-" + bytes + "-" + Long.toHexString(state);
+        byte[] data = new byte[bytes];
+        int at = 0;
+        for (; at + Long.BYTES <= bytes; at += Long.BYTES) {
+            state += GOLDEN;
+            LONGS.set(data, at, mix(state));
+        }
+        for (long rest = mix(state + GOLDEN); at < bytes; at++, rest >>>= Byte.SIZE) {
+            data[at] = (byte) rest;
+        }
+        return Event.binary(id, TYPE, data);
+    }
+
+    /** The sequence number of an event that is, byte for byte, one of this stream's; otherwise 0. */
+    int sequenceOf(int stream, Event event) {
+        try {
+            int sequence = Integer.parseInt(event.id(), 0, Math.max(event.id().indexOf('-'), 0), 10);
+            return event.equals(event(stream, sequence, event.data().length)) ? sequence : 0;
+        } catch (NumberFormatException e) {
+            return 0;
+        }
+    }
+
+    /** The SplitMix64 finaliser. */
+    static long mix(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.hawser.lab.bench;
+
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the nodes' reports from before and after a run. It needs an admin credential. */
+final class ServerWatch {
+    /** @param atNanos about when the nodes made the reports */
+    record Sample(Collection<NodeStatus> reports, long atNanos) {}
+
+    private final AdminClient admin;
+    private final List<Integer> nodes;
+
+    ServerWatch(AdminClient admin, List<Integer> nodes) {
+        this.admin = admin;
+        this.nodes = nodes;
+    }
+
+    CompletableFuture<Sample> sample() {
+        long now = System.nanoTime();
+        return admin.reports(nodes).thenApply(answers -> new Sample(answers.given().values(), now));
+    }
+
+    /** Null if either sample is empty. A process that is not in both is left out of the CPU time. */
+    static Measurement.@Nullable ServerUse between(Sample before, Sample after) {
+        if (before.reports().isEmpty() || after.reports().isEmpty()) {
+            return null;
+        }
+        return new Measurement.ServerUse(growth(terms(before), terms(after)),
+                (double) growth(cpu(before), cpu(after)) / (after.atNanos() - before.atNanos()));
+    }
+
+    private static Map<Integer, Long> terms(Sample sample) {
+        return sample.reports().stream().flatMap(report -> report.replicas().stream())
+                .collect(Collectors.toMap(ReplicaStatus::shard, ReplicaStatus::term, Math::max));
+    }
+
+    private static Map<Long, Long> cpu(Sample sample) {
+        return sample.reports().stream()
+                .collect(Collectors.toMap(NodeStatus::process, NodeStatus::cpuNanos, Math::max));
+    }
+
+    private static <K> long growth(Map<K, Long> before, Map<K, Long> after) {
+        return after.entrySet().stream()
+                .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), now.getValue())))
+                .sum();
+    }
+}

@@ -1,0 +1,102 @@
+package dev.hawser.lab.torture.faults;
+
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.lab.torture.rig.Health;
+import dev.hawser.lab.torture.rig.Network;
+import dev.hawser.transport.Addresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+
+/** Planned changes, made with the operator's own commands. */
+final class Changes {
+    private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(2);
+
+    private Changes() {}
+
+    static void rotate(Step step) throws InterruptedException {
+        if (step.random.nextBoolean()) {
+            step.operate("keys", "rotate", "--all");
+        } else {
+            step.operate("keys", "rotate", "--node", step.victims(1).getFirst().toString());
+        }
+    }
+
+    static void rotateAuthority(Step step) throws IOException, InterruptedException {
+        step.operate("keys", "rotate", "--authority");
+        step.renewHttpsTrust();
+    }
+
+    static void revoke(Step step) throws IOException, InterruptedException {
+        // The profile is read anew, because a rotation of the authority rewrites it.
+        try (Admin admin = Admin.connect(step.rig.cluster.adminProfile())) {
+            step.workload.revokeACredential(admin);
+        }
+    }
+
+    /** Revokes a key while one replica of its tenant is cut off, and tries the key there until well past the limit. */
+    static void revokeWhileCutOff(Step step) throws IOException, InterruptedException {
+        int node = step.replicaOf(step.workload.shardOfRevokedKeys());
+        step.note(List.of(node));
+        try (Admin admin = Admin.connect(step.rig.cluster.adminProfile())) {
+            step.workload.revokeWhileCutOff(admin, node,
+                    () -> step.rig.network.set((from, to) -> from == node || to == node ? Network.CUT : 0));
+            step.rig.network.heal();
+            Health.await(admin, Nemesis.RECOVERY_LIMIT);
+        }
+        restore(step, node);
+    }
+
+    static void move(Step step) throws InterruptedException {
+        int shards = step.rig.shards();
+        step.operate("shards", "move", "--count", String.valueOf(1 + step.random.nextInt(Math.min(shards, 300))),
+                "--first", String.valueOf(step.random.nextInt(shards)));
+    }
+
+    static void drain(Step step) throws InterruptedException {
+        int node = step.victims(1).getFirst();
+        step.operate("node", "drain", String.valueOf(node));
+        restore(step, node);
+    }
+
+    static void add(Step step) throws IOException, InterruptedException {
+        step.rig.buryRemoved();
+        NodeSpec node = step.rig.advertised(step.rig.nextNode());
+        InetSocketAddress peer = Addresses.parse(node.peer());
+        step.operate("node", "add", "--host", peer.getHostString(), "--port", String.valueOf(peer.getPort()), "--zone",
+                node.zone(), "--out", step.rig.bundleOf(node.id()).toString());
+        step.rig.startAdded(node.id());
+        step.aimAtEveryone();
+        rebalance(step);
+    }
+
+    /** Keeps a node away until its replicas have been rebuilt elsewhere, and then brings it back. */
+    static void repair(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = step.victims(1);
+        int node = nodes.getFirst();
+        ProcessFaults.crash(step, nodes);
+        long start = System.nanoTime();
+        while (!step.admin.survey().topology().hostedShards(node).isEmpty()) {
+            if (System.nanoTime() - start > REPAIR_PATIENCE.toNanos()) {
+                throw CliException.failed("the replicas of node " + node + ", which is down, were not rebuilt");
+            }
+            Thread.sleep(250);
+        }
+        step.note("rebuilt after " + (System.nanoTime() - start) / 1_000_000 + " ms");
+        ProcessFaults.restart(step, nodes);
+        restore(step, node);
+    }
+
+    /** Gives a node back the replicas that were rebuilt elsewhere while it was away. */
+    static void restore(Step step, int node) throws InterruptedException {
+        step.operate("node", "restore", String.valueOf(node));
+        rebalance(step);
+    }
+
+    private static void rebalance(Step step) throws InterruptedException {
+        step.operate("shards", "rebalance", "--measure", "1");
+    }
+}

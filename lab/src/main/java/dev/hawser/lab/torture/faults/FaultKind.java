@@ -1,0 +1,88 @@
+package dev.hawser.lab.torture.faults;
+
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.lab.torture.rig.Rig;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Everything that can be done to the cluster. */
+public enum FaultKind {
+    // @formatter:off
+    KILL(Group.PROCESS, step -> ProcessFaults.kill(step, step.victims(1))),
+    KILL_TWO(Group.PROCESS, step -> ProcessFaults.kill(step, step.victims(2))),
+    KILL_ALL(Group.PROCESS, step -> ProcessFaults.kill(step, step.rig.everyone())),
+    PAUSE(Group.PROCESS, ProcessFaults::pause),
+    EMPTY_DISK(Group.DATA_LOSS, step -> step.disks.empty(step)),
+    OLD_DISK(Group.DATA_LOSS, step -> step.disks.rollBack(step)),
+    FLIPPED_BITS(Group.DATA_LOSS, step -> step.disks.flipBits(step)),
+    KILL_ALL_BAD_DISKS(Group.DATA_LOSS, step -> step.disks.spoilWhileAllAreDown(step)),
+    PARTITION(Group.NETWORK, NetworkFaults::partition),
+    PARTIAL_PARTITION(Group.NETWORK, NetworkFaults::partial),
+    ONE_WAY_PARTITION(Group.NETWORK, NetworkFaults::oneWay),
+    DELAY(Group.NETWORK, NetworkFaults::delay),
+    RESET(Group.NETWORK, NetworkFaults::reset),
+    FULL_DISK(Group.SHIM, ShimFaults::fill),
+    STALLED_DISK(Group.SHIM, ShimFaults::stall),
+    STALLED_MAJORITY(Group.SHIM, ShimFaults::stallMajority),
+    CLOCK_JUMP(Group.SHIM, ShimFaults::jumpClocks),
+    ROTATE(Group.CHANGE, Changes::rotate),
+    ROTATE_AUTHORITY(Group.CHANGE, Changes::rotateAuthority),
+    MOVE(Group.CHANGE, Changes::move),
+    DRAIN(Group.CHANGE, Changes::drain),
+    REMOVE(Group.CHANGE, Retirements::remove),
+    REVOKE(Group.ALONE, Changes::revoke),
+    REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
+    REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
+    BLOCKED_CLIENT_PORT(Group.ALONE, NetworkFaults::blockClientPort),
+    GREEDY_TENANT(Group.ALONE, TenantFaults::flood),
+    ADD(Group.ALONE, Changes::add),
+    REPAIR(Group.ALONE, Changes::repair);
+    // @formatter:on
+
+    private enum Group {
+        PROCESS, DATA_LOSS, NETWORK, SHIM, CHANGE, ALONE
+    }
+
+    interface Action {
+        /** Causes the fault, lets it last, and undoes it. */
+        void on(Step step) throws IOException, InterruptedException;
+    }
+
+    private final Group group;
+    @SuppressWarnings("ImmutableEnumChecker") // The actions hold no state.
+    private final Action action;
+
+    FaultKind(Group group, Action action) {
+        this.group = group;
+        this.action = action;
+    }
+
+    Action action() {
+        return action;
+    }
+
+    /** Its name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    boolean possibleOn(Rig rig) {
+        return switch (this) {
+            case ADD -> rig.hasSparePorts();
+            case REMOVE -> rig.hasSparePorts() || rig.members().size() > Genesis.DEFAULT_REPLICAS;
+            case DRAIN, REPAIR -> rig.members().size() > Genesis.DEFAULT_REPLICAS;
+            default -> group != Group.SHIM || rig.hasShim();
+        };
+    }
+
+    /** Two lost disks and a removal would take three of a shard's five, which nothing promises to survive. */
+    boolean mixesWith(FaultKind other) {
+        return group != other.group && toleratesOneSidedly(other) && other.toleratesOneSidedly(this);
+    }
+
+    private boolean toleratesOneSidedly(FaultKind other) {
+        return group != Group.ALONE
+                && !(group == Group.DATA_LOSS && (other.group == Group.PROCESS || other == REMOVE));
+    }
+}

@@ -1,0 +1,58 @@
+package dev.hawser.lab.torture.faults;
+
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Parallel;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+final class ProcessFaults {
+    private ProcessFaults() {}
+
+    static void kill(Step step, List<Integer> nodes) throws IOException, InterruptedException {
+        step.note(nodes);
+        crash(step, nodes);
+        step.linger();
+        restart(step, nodes);
+    }
+
+    /** All at one instant, so that none sees another go. */
+    static void crash(Step step, Collection<Integer> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (int node : nodes) {
+            step.rig.cluster.process(node).ifPresent(processes::add);
+        }
+        processes.forEach(ProcessHandle::destroyForcibly);
+        for (int node : nodes) {
+            step.rig.cluster.kill(node);
+        }
+    }
+
+    static void restart(Step step, Collection<Integer> nodes) throws IOException, InterruptedException {
+        step.rig.cluster.start(nodes.stream().filter(node -> !step.rig.isLeaving(node)).toList(), _ -> {});
+        each(step, nodes.stream().filter(step.rig::isLeaving).toList(), step.rig.cluster::start);
+    }
+
+    static void pause(Step step) throws IOException, InterruptedException {
+        List<Integer> nodes = step.minority();
+        step.note(nodes);
+        each(step, nodes, step.rig.cluster::pause);
+        step.linger();
+        each(step, nodes, step.rig.cluster::resume);
+    }
+
+    /** A node that is being removed may have stopped for good. */
+    private static void each(Step step, Collection<Integer> nodes, Parallel.Action<Integer> action)
+            throws IOException, InterruptedException {
+        for (int node : nodes) {
+            try {
+                action.apply(node);
+            } catch (IOException | CliException e) {
+                if (!step.rig.isLeaving(node)) {
+                    throw e;
+                }
+            }
+        }
+    }
+}

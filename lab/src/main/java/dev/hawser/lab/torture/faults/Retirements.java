@@ -1,0 +1,54 @@
+package dev.hawser.lab.torture.faults;
+
+import dev.hawser.client.Profile;
+import dev.hawser.lab.torture.history.Line;
+import dev.hawser.lab.torture.liar.Liar;
+import dev.hawser.lab.torture.load.Bystanders;
+import java.io.IOException;
+import java.util.Set;
+
+/** Commands that end the trust in a node's key, while a {@link Liar} with that key answers at the node's addresses. */
+final class Retirements {
+    private Retirements() {}
+
+    /** The liar stays until the next node is added. The node itself is left to stop, and is still sent requests. */
+    static void remove(Step step) throws IOException, InterruptedException {
+        int node = step.busiestLeader();
+        step.rig.leaving(node);
+        againstALiar(step, node, _ -> finishRemoval(step, node));
+    }
+
+    static void finishRemoval(Step step, int node) throws InterruptedException {
+        step.operate("node", "remove", String.valueOf(node));
+        step.recorder.add(new Line.Fence(Line.Fence.Kind.REMOVED, step.recorder.now(), Long.MAX_VALUE, Set.of(node)));
+        step.rig.removed(node);
+    }
+
+    /** The node then gets its addresses back, and a new key. */
+    static void revokeKeys(Step step) throws IOException, InterruptedException {
+        int node = step.busiestLeader();
+        againstALiar(step, node, _ -> step.operate("keys", "revoke", "--node", String.valueOf(node)));
+        step.rig.dismissLiar(node);
+        step.operate("keys", "enrol", "--node", String.valueOf(node));
+        step.aimAtEveryone();
+    }
+
+    private static void againstALiar(Step step, int node, FaultKind.Action retire)
+            throws IOException, InterruptedException {
+        Profile admin = Profile.load(step.rig.cluster.adminProfile());
+        Liar liar = new Liar(step.rig.listening(node), step.rig.cluster.node(node).config(), admin, step.recorder);
+        step.rig.install(node, liar);
+        step.aimAtEveryone();
+        step.rig.network.divert(node, liar.clientPort(), liar.httpsPort());
+        try (Bystanders bystanders = step.workload.bystanders(step.shardLedBy(node), step.rig.advertised(node), admin,
+                step.rig.folder)) {
+            liar.hold();
+            bystanders.pause();
+            retire.on(step);
+            liar.lieToClients();
+            step.renewHttpsTrust();
+            liar.lieToHttpsCallers();
+            bystanders.wake();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.hawser.lab.torture.faults;
+
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.ShardStatus;
+import dev.hawser.cli.InProcess;
+import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.lab.torture.history.Recorder;
+import dev.hawser.lab.torture.load.Caller;
+import dev.hawser.lab.torture.load.Workload;
+import dev.hawser.lab.torture.rig.Rig;
+import dev.hawser.protocol.Shards;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One fault in progress: what it can reach, its own random numbers, and its notes for the history. */
+final class Step {
+    private static final Duration ORDER_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(60);
+
+    final Rig rig;
+    final Admin admin;
+    final Caller caller;
+    final Workload workload;
+    final Recorder recorder;
+    final Disks disks;
+    final SplittableRandom random;
+
+    private final ClusterStatus before;
+    private final boolean alone;
+    private final List<String> notes = Collections.synchronizedList(new ArrayList<>());
+
+    Step(Nemesis.Stage stage, Disks disks, ClusterStatus before, boolean alone, SplittableRandom random) {
+        this.rig = stage.rig();
+        this.admin = stage.admin();
+        this.caller = stage.caller();
+        this.workload = stage.workload();
+        this.recorder = stage.recorder();
+        this.disks = disks;
+        this.before = before;
+        this.alone = alone;
+        this.random = random;
+    }
+
+    /** Members at random. The first is often the leader of the busiest shard, or of the directory. */
+    List<Integer> victims(int count) {
+        List<Integer> nodes = new ArrayList<>(rig.members());
+        Collections.shuffle(nodes, random);
+        int leader = before.shard(random.nextBoolean() ? 0 : Shards.DIRECTORY).leader();
+        if (random.nextInt(3) == 0 && nodes.contains(leader)) {
+            Collections.swap(nodes, 0, nodes.indexOf(leader));
+        }
+        return List.copyOf(nodes.subList(0, count));
+    }
+
+    /** One or two members: a minority of every shard. */
+    List<Integer> minority() {
+        return victims(1 + random.nextInt(2));
+    }
+
+    /** The member that led the most shards as the step began. */
+    int busiestLeader() {
+        return Collections.max(rig.members(), Comparator
+                .comparingLong(node -> before.shards().stream().filter(shard -> shard.leader() == node).count()));
+    }
+
+    /** A shard that the node led as the step began, or the first. */
+    int shardLedBy(int node) {
+        return before.shards().stream().filter(shard -> shard.leader() == node).map(ShardStatus::id).findFirst()
+                .orElse(0);
+    }
+
+    int replicaOf(int shard) {
+        List<Integer> replicas = before.shard(shard).placement().current();
+        return replicas.get(random.nextInt(replicas.size()));
+    }
+
+    /** Lets a fault last: from less than the failure timeout, to long enough for everything to settle around it. */
+    void linger() throws InterruptedException {
+        int millis = random.nextInt(4) == 0 ? random.nextInt(50, 900) : random.nextInt(1500, 4000);
+        note("for " + millis + " ms");
+        Thread.sleep(millis);
+    }
+
+    /** Lets a fault last that must not stop the main job: the shards must take writes, and again a while later. */
+    void lingerWithWrites() throws IOException, InterruptedException {
+        workload.requireWrites(WRITE_PATIENCE);
+        linger();
+        workload.requireWrites(WRITE_PATIENCE);
+    }
+
+    /** Runs an operator's command until it succeeds. With no other fault under way, it must do so at once. */
+    void operate(String... command) throws InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            try {
+                new InProcess(rig.cluster.adminProfile()).run("", command);
+                note("'%s' took %d ms".formatted(String.join(" ", command), (System.nanoTime() - start) / 1_000_000));
+                return;
+            } catch (CliException e) {
+                if (alone || System.nanoTime() - start > ORDER_PATIENCE.toNanos()) {
+                    throw CliException.failed("'" + String.join(" ", command) + "' did not finish: " + e.getMessage());
+                }
+                Thread.sleep(500);
+            }
+        }
+    }
+
+    void aimAtEveryone() {
+        caller.aimAt(rig.everyone().stream().map(rig::target).toList());
+    }
+
+    /** Does what the manual asks of HTTPS callers once a key is retired or the authority has changed. */
+    void renewHttpsTrust() throws IOException {
+        caller.renewHttpsTrust(rig.cluster.dir());
+    }
+
+    void note(Object what) {
+        notes.add(String.valueOf(what));
+    }
+
+    String notes() {
+        return String.join(" ", notes);
+    }
+}

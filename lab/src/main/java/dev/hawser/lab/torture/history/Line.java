@@ -1,0 +1,140 @@
+package dev.hawser.lab.torture.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.ShardRange;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history: something that a client or an operator did, and what it saw. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "line")
+public sealed interface Line {
+    /** The token in every acknowledgement and page that a retired key invents. */
+    String FORGED_TOKEN = "forged";
+
+    /** A load process begins. */
+    record Start(int source, long at, String cluster, long seed) implements Line {}
+
+    /** It has finished its audit. A history without this line was cut short. */
+    record End(int source, long at) implements Line {}
+
+    record Tenant(String name, ShardRange shards) implements Line {}
+
+    /**
+     * One attempt to append.
+     *
+     * @param version that of the last event, or the stream's in a version conflict
+     * @param skipped how many of the first events were already there, if the reply says that it wrote the others
+     */
+    record Append(Call call, StreamName stream, long expected, List<Item> items, long version, boolean duplicate,
+            int skipped, @Nullable String token) implements Line {
+        public boolean mayHaveWritten() {
+            return call.ok() || call.failedWith(ErrorCode.OUTCOME_UNKNOWN);
+        }
+
+        public Append withUnknownOutcome() {
+            return new Append(new Call(call.source(), call.start(), call.end(), call.via(), call.node(),
+                    ErrorCode.OUTCOME_UNKNOWN.code(), null), stream, expected, items, 0, false, 0, null);
+        }
+
+        /** The events that an acknowledgement says were written by this attempt. They end at {@code version}. */
+        public List<Item> written() {
+            return duplicate ? List.of() : items.subList(Math.clamp(skipped, 0, items.size() - 1), items.size());
+        }
+    }
+
+    record Query(long from, int limit, boolean backward, @Nullable String token) {}
+
+    record Page(List<Seen> events, long head, long next, String token) {}
+
+    record Read(Call call, StreamName stream, Query query, @Nullable Page page) implements Line {}
+
+    /** The streams of the tenants whose names start so, or only those of this name. */
+    record Scope(String tenants, @Nullable String stream) {
+        public boolean contains(StreamName name) {
+            return name.tenant().startsWith(tenants) && (stream == null || stream.equals(name.name()));
+        }
+    }
+
+    /**
+     * The next page for one reader, who began at the feed's start.
+     *
+     * @param complete whether the reply said that nothing more was committed
+     */
+    record Feed(Call call, String reader, Scope scope, List<Seen> events, boolean complete) implements Line {}
+
+    /** A load or a save of a named position: the state that it gave, or that a failed save would have made. */
+    record Position(Call call, String name, boolean saves, long version, @Nullable String cursor) implements Line {}
+
+    /** A stale reader's save, with no version, of a cursor that the position is known to have passed. */
+    record Rewind(Call call, String name, String cursor) implements Line {}
+
+    /** A stream in an export: its last version, and the digest of all its events. */
+    record Exported(long through, long digest) {
+        public static final Exported NOTHING = new Exported(0, 0);
+    }
+
+    /** An export, and why it did not verify offline, if it did not. */
+    record Export(Call call, String tenant, Map<String, Exported> streams, @Nullable String problem) implements Line {}
+
+    /** A receipt, and why it did not verify offline, if it did not. */
+    record Receipt(Call call, StreamName stream, Seen event, @Nullable String problem) implements Line {}
+
+    enum Trespass {
+        OTHER_TENANT, GUESSED_TENANT, ALL_TENANTS, OTHER_TENANTS_TOKEN, EDITED_TOKEN, READ_ONLY_KEY, REVOKED_KEY
+    }
+
+    /**
+     * A request that must be refused.
+     *
+     * @param request its kind, such as {@code read}
+     * @param tenant the name in it
+     * @param credential the id of its key
+     */
+    record Probe(Call call, Trespass trespass, String request, String tenant, String credential) implements Line {}
+
+    /** A revocation has returned, naming the nodes that it could not reach. */
+    record Revoked(int source, long at, String credential, Set<Integer> unconfirmed) implements Line {
+        /** How long a node that is cut off may go on honouring keys. */
+        private static final long CUT_OFF_MICROS = 30_000_000;
+
+        public long bindsEveryNodeAt() {
+            return unconfirmed.isEmpty() ? at : at + CUT_OFF_MICROS;
+        }
+    }
+
+    /** A tenant's request that reached a node's old key after the command that retired it had returned. */
+    record Overheard(long at, int node, Call.Via via, String request) implements Line {}
+
+    /** A liar has ended: how many requests it passed on to the real node, and how many it answered falsely. */
+    record Liar(int node, long relayed, long lies) implements Line {}
+
+    /** One step of the fault schedule: a fault, or several at once. */
+    record Fault(long start, long end, List<String> kinds, String detail) implements Line {}
+
+    /** A time in which some answers cannot honestly be given. */
+    record Fence(Kind kind, long start, long end, Set<Integer> nodes) implements Line {
+        public enum Kind {
+            /** The nodes are a minority of every shard, and cut off from the rest. */
+            MINORITY,
+            /** The nodes' removal has completed. */
+            REMOVED,
+            /** The nodes are a majority of every shard, and none of their syncs returns. */
+            NO_SYNC
+        }
+    }
+
+    /** One replica's own copy of a stream, read up to a version. */
+    record Copy(int node, StreamName stream, long through, long digest) implements Line {}
+
+    /** The hash that one replica's chain has at a committed index. */
+    record Chain(int node, int shard, long index, String hash) implements Line {}
+
+    /** A committed entry in one replica's log whose key that log had already retired. */
+    record LateSeal(int node, int shard, long index, int signer, long rank, long floor) implements Line {}
+
+    /** Something that a healed cluster must do, and did not do in time; or a node that ended by itself. */
+    record Stuck(long at, String what) implements Line {}
+}

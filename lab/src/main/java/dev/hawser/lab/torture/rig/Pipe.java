@@ -1,0 +1,120 @@
+package dev.hawser.lab.torture.rig;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+
+/** One direction of a proxied connection. What it holds back it delivers late, as TCP does after lost packets. */
+final class Pipe {
+    private static final int CHUNK_BYTES = 1 << 16;
+    private static final int MOST_HELD_BYTES = 32 << 20;
+    private static final int TLS_HEADER_BYTES = 5;
+    private static final Duration POLL = Duration.ofMillis(5);
+
+    /** {@code records} counts the TLS records that end in it. No bytes is the end of the stream. */
+    private record Chunk(byte[] bytes, int records, long readAt) {}
+
+    final int from;
+    final int to;
+    /** The node's port that the connection was made to. */
+    final int port;
+    /** Whether the connection is to a peer port. */
+    final boolean betweenPeers;
+    final long openedAt = System.nanoTime();
+    final AtomicLong heldRecords = new AtomicLong();
+
+    private final BlockingQueue<Chunk> chunks = new LinkedBlockingQueue<>();
+    private final Semaphore room = new Semaphore(MOST_HELD_BYTES);
+    private final Socket source;
+    private final Socket sink;
+    private int headerSeen;
+    private int recordLeft;
+
+    Pipe(int from, int to, int port, boolean betweenPeers, Socket source, Socket sink) {
+        this.from = from;
+        this.to = to;
+        this.port = port;
+        this.betweenPeers = betweenPeers;
+        this.source = source;
+        this.sink = sink;
+    }
+
+    /** Runs until the stream ends or breaks, and then closes both sockets. It asks for the delay again and again. */
+    void run(ToLongFunction<Pipe> delayNanos) {
+        Thread reader = Thread.startVirtualThread(() -> fill(delayNanos));
+        try (sink) {
+            OutputStream out = sink.getOutputStream();
+            Chunk chunk;
+            do {
+                chunk = chunks.take();
+                while (System.nanoTime() - chunk.readAt() < delayNanos.applyAsLong(this) && !sink.isClosed()) {
+                    Thread.sleep(POLL);
+                }
+                out.write(chunk.bytes());
+                heldRecords.addAndGet(-chunk.records());
+                room.release(chunk.bytes().length);
+            } while (chunk.bytes().length > 0);
+        } catch (IOException | InterruptedException receiverGone) {
+            // Nobody is left to deliver to. The other direction delivers what it holds, and then closes the source.
+            reader.interrupt();
+        }
+    }
+
+    private void fill(ToLongFunction<Pipe> delayNanos) {
+        byte[] buffer = new byte[CHUNK_BYTES];
+        try {
+            InputStream in = source.getInputStream();
+            for (int count; (count = in.read(buffer)) > 0;) {
+                room.acquire(count);
+                int records = recordsEndingIn(buffer, count);
+                heldRecords.addAndGet(records);
+                chunks.add(new Chunk(Arrays.copyOf(buffer, count), records, System.nanoTime()));
+                // A link that is not meant to hold anything must pass a slow receiver's pressure back to the sender.
+                while (MOST_HELD_BYTES - room.availablePermits() > CHUNK_BYTES && delayNanos.applyAsLong(this) == 0) {
+                    Thread.sleep(1);
+                }
+            }
+        } catch (IOException | InterruptedException senderGone) {
+            // The same as its end.
+        }
+        chunks.add(new Chunk(new byte[0], 0, System.nanoTime()));
+    }
+
+    private int recordsEndingIn(byte[] bytes, int count) {
+        int ended = 0;
+        for (int at = 0; at < count;) {
+            if (headerSeen < TLS_HEADER_BYTES) {
+                // The header ends with the record's length, in two bytes.
+                recordLeft = (recordLeft << 8 | (bytes[at++] & 0xff)) & 0xffff;
+                headerSeen++;
+            } else {
+                int taken = Math.min(recordLeft, count - at);
+                at += taken;
+                recordLeft -= taken;
+                if (recordLeft == 0) {
+                    headerSeen = 0;
+                    ended++;
+                }
+            }
+        }
+        return ended;
+    }
+
+    /** Breaks the connection, and loses what it holds. */
+    void reset() {
+        try (source; sink) {
+            chunks.add(new Chunk(new byte[0], 0, 0));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package dev.hawser.lab.torture.rig;
+
+import dev.hawser.cli.cluster.ClusterSpec;
+import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.cluster.Ports;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.lab.torture.history.Recorder;
+import dev.hawser.lab.torture.liar.Liar;
+import dev.hawser.node.config.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster with every connection behind a proxy, and the shim in every process. The nodes run as shipped. */
+public final class Rig implements Closeable {
+    /** How many nodes may be added in the course of a run. */
+    public static final int SPARE_NODES = 30;
+    /** Longer than any other fault keeps a node away. */
+    public static final Duration REPAIR_GRACE = Duration.ofSeconds(20);
+    /** More than the default, so that replica sets overlap and a node's fault reaches more peers. */
+    private static final int SETS_PER_NODE = 2;
+
+    public final LocalCluster cluster;
+    public final Network network;
+    /** For the rig's own files, and copies of disks. */
+    public final Path folder;
+
+    private final Thread killer = new Thread(this::killAll);
+    private final ClusterSpec spec;
+    private final @Nullable Shim shim;
+    private final Set<Integer> members = new ConcurrentSkipListSet<>();
+    private final Set<Integer> removedButRunning = new ConcurrentSkipListSet<>();
+    private final Set<Integer> leaving = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Liar> liars = new ConcurrentHashMap<>();
+
+    /** With a {@code basePort} of 0 it finds free ports. It starts nothing. */
+    public Rig(Path dir, int nodes, int shards, int basePort, Consumer<String> log)
+            throws IOException, InterruptedException {
+        int room = nodes + SPARE_NODES;
+        folder = Files.createDirectories(dir.resolve("rig"));
+        network = new Network(room * Ports.PER_NODE);
+        spec = ClusterSpec.of(nodes, shards, basePort == 0 ? Ports.freeBase(2 * room) : basePort)
+                .withSetsPerNode(SETS_PER_NODE)
+                .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s"));
+        shim = buildShim(folder, log);
+        cluster = LocalCluster.create(dir.resolve("cluster"), spec.withAdvertised(node -> advertised(node.id())));
+        for (int node : cluster.ids()) {
+            enlist(node);
+        }
+        Runtime.getRuntime().addShutdownHook(killer);
+    }
+
+    private static @Nullable Shim buildShim(Path folder, Consumer<String> log) throws InterruptedException {
+        try {
+            return Shim.build(folder);
+        } catch (IOException e) {
+            log.accept("Full disks, stalled disks and clock jumps are unavailable, because they need gcc: "
+                    + e.getMessage());
+            return null;
+        }
+    }
+
+    private int firstPort(int node) {
+        return spec.basePort() + (node - 1) * Ports.PER_NODE;
+    }
+
+    public NodeSpec advertised(int node) {
+        String host = Network.HOST + ":";
+        int port = network.advertised(firstPort(node));
+        return new NodeSpec(node, spec.listening(node).zone(), host + port, host + (port + 1), host + (port + 2));
+    }
+
+    /** The addresses behind the proxies. */
+    public NodeSpec listening(int node) {
+        return spec.listening(node);
+    }
+
+    /** Where to send single attempts. Those on the client port check no key, so they go round a liar. */
+    public NodeSpec target(int node) {
+        NodeSpec usual = advertised(node);
+        return liars.containsKey(node)
+                ? new NodeSpec(node, usual.zone(), usual.peer(), listening(node).client(), usual.http())
+                : usual;
+    }
+
+    private void enlist(int node) throws IOException {
+        Path hosts = Files.writeString(folder.resolve("hosts-" + node),
+                Network.addressSeenBy(node) + " " + Network.HOST + "\n");
+        cluster.setJvmOptions(node, List.of("-Djdk.net.hosts.file=" + hosts, "-Xms64m", "-Xmx512m"));
+        if (shim != null) {
+            cluster.setEnvironment(node, shim.environmentOf(cluster.node(node)));
+        }
+        network.add(node, firstPort(node));
+        members.add(node);
+    }
+
+    public int shards() {
+        return spec.shards();
+    }
+
+    public int nextNode() {
+        return cluster.ids().getLast() + 1;
+    }
+
+    public boolean hasSparePorts() {
+        return nextNode() <= spec.nodes() + SPARE_NODES;
+    }
+
+    public Path bundleOf(int node) {
+        return cluster.dir().resolve("node-" + node);
+    }
+
+    /** Starts a node whose bundle {@code node add} has written, behind the addresses that it was given there. */
+    public void startAdded(int node) throws IOException, InterruptedException {
+        Path config = bundleOf(node).resolve(NodeConfig.FILE_NAME);
+        NodeSpec own = spec.listening(node);
+        List<String> lines = new ArrayList<>(Files.readAllLines(config));
+        lines.removeIf(line -> line.startsWith("listen-") || line.startsWith("repair-grace"));
+        lines.addAll(List.of("listen-peer = " + own.peer(), "listen-client = " + own.client(),
+                "listen-http = " + own.http(), "repair-grace = " + REPAIR_GRACE.toSeconds() + "s"));
+        Files.write(config, lines);
+        cluster.rescan();
+        enlist(node);
+        cluster.start(node);
+    }
+
+    /** The rig closes the liar when it is dismissed, its node is buried, or the run ends. */
+    public void install(int node, Liar liar) {
+        liars.put(node, liar);
+    }
+
+    public void dismissLiar(int node) {
+        Liar liar = liars.remove(node);
+        if (liar != null) {
+            network.endDiversion(node);
+            liar.close();
+        }
+    }
+
+    /** The node's removal may be ordered from now on, so it may stop by itself and refuse to start. */
+    public void leaving(int node) {
+        leaving.add(node);
+    }
+
+    public boolean isLeaving(int node) {
+        return leaving.contains(node);
+    }
+
+    /** The rig does not stop the node. */
+    public void removed(int node) {
+        members.remove(node);
+        removedButRunning.add(node);
+    }
+
+    /** Ends the removed nodes for good. */
+    public void buryRemoved() throws IOException, InterruptedException {
+        for (int node : removedButRunning) {
+            cluster.kill(node);
+            dismissLiar(node);
+            network.forget(node);
+        }
+        removedButRunning.clear();
+    }
+
+    public List<Integer> members() {
+        return List.copyOf(members);
+    }
+
+    /** The members, and removed nodes that are not yet buried. */
+    public List<Integer> everyone() {
+        return Stream.concat(members.stream(), removedButRunning.stream()).toList();
+    }
+
+    public boolean hasShim() {
+        return shim != null;
+    }
+
+    public Shim shim() {
+        return Objects.requireNonNull(shim);
+    }
+
+    /** Stops the cluster, and records every replica's chain. */
+    public void recordChains(Recorder recorder) throws IOException, InterruptedException {
+        liars.keySet().forEach(this::dismissLiar);
+        cluster.stopAll();
+        Chains chains = new Chains(recorder);
+        for (int node : everyone()) {
+            chains.read(cluster.node(node));
+        }
+        chains.record();
+    }
+
+    private void killAll() {
+        try {
+            cluster.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (network) {
+            liars.keySet().forEach(this::dismissLiar);
+            cluster.close();
+        }
+        Runtime.getRuntime().removeShutdownHook(killer);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.hawser.node.config;
+
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.SecretKeys;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.files.OwnerOnly;
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The folder that makes a process one node of one cluster: its configuration, the genesis and its keys. The data folder
+ * can be emptied or replaced; this cannot.
+ */
+public record Bundle(Path folder) {
+    /** Enough for a few to be up, and few enough that a large cluster's files stay short. */
+    private static final int SEEDS = 5;
+
+    /**
+     * Makes a node's keys and writes its bundle into a folder that holds none.
+     *
+     * @param topology the cluster as it stands, for the seeds and for what the node trusts at first
+     * @param settings add to or replace the usual lines of its configuration; by default it listens where others dial
+     */
+    public static Bundle create(Path folder, Genesis genesis, Topology topology, Authority authority, NodeSpec node,
+            Map<String, String> settings) throws IOException {
+        return create(folder, genesis.cluster(), genesis.encode(), topology, authority, node, settings);
+    }
+
+    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, Authority authority,
+            NodeSpec node, Map<String, String> settings) throws IOException {
+        Bundle bundle = new Bundle(folder);
+        if (Files.exists(bundle.keys())) {
+            throw new IOException(folder + " already holds a node's keys; choose an empty folder");
+        }
+        String config = configText(cluster, topology.active(), node, settings);
+        OwnerOnly.createFolders(bundle.keys());
+        OwnerOnly.tighten(folder);
+        SecretKeys secrets = SecretKeys.generate();
+        KeyRing.save(bundle.keys(), secrets,
+                authority.issue(cluster, node.id(), 1, secrets.publicKeys(), Authority.hostsOf(node)));
+        KnownTrust.save(bundle.keys(), KnownTrust.Facts.of(topology));
+        PrivateFiles.replace(bundle.genesisFile(), genesis);
+        PrivateFiles.replace(bundle.config(), config);
+        NodeConfig.load(bundle.config());
+        return bundle;
+    }
+
+    private static String configText(Hash cluster, List<NodeSpec> nodes, NodeSpec node, Map<String, String> settings) {
+        Map<String, String> lines = new LinkedHashMap<>();
+        lines.put("node", Integer.toString(node.id()));
+        lines.put("cluster", cluster.toString());
+        lines.put("listen-peer", node.peer());
+        lines.put("listen-client", node.client());
+        lines.put("listen-http", node.http());
+        lines.put("data", "data");
+        lines.put("pid-file", "node.pid");
+        // Each node starts from its own id, so that no node is the seed of all.
+        lines.put("seeds", IntStream.range(0, nodes.size()).mapToObj(i -> nodes.get((node.id() + i) % nodes.size()))
+                .filter(other -> other.id() != node.id()).limit(SEEDS).map(NodeSpec::peer)
+                .collect(Collectors.joining(", ")));
+        lines.putAll(new TreeMap<>(settings));
+        StringBuilder text = new StringBuilder("# One Hawser node. Relative paths start at this file's folder.\n");
+        lines.forEach((name, value) -> {
+            if ((name + value).lines().count() > 1) {
+                throw new IllegalArgumentException(
+                        "the setting " + name.lines().findFirst().orElse("") + " has a line break");
+            }
+            text.append(name).append(" = ").append(value).append('\n');
+        });
+        return text.toString();
+    }
+
+    public Path config() {
+        return folder.resolve(NodeConfig.FILE_NAME);
+    }
+
+    public Path keys() {
+        return folder.resolve("keys");
+    }
+
+    public Path genesisFile() {
+        return folder.resolve("genesis");
+    }
+
+    /** While this file exists, an empty data folder means new shards, not lost ones. Only founding writes it. */
+    public Path firstBoot() {
+        return folder.resolve("first-boot");
+    }
+
+    /** Whether the node has learned of its removal, so that it will not start. */
+    public boolean isRemoved(Hash cluster, int node) throws IOException {
+        return new KnownTrust(keys(), cluster).isRemoved(node);
+    }
+
+    /** Reads the genesis, which must be that of {@code cluster}. */
+    public Genesis genesis(Hash cluster) throws IOException {
+        Genesis genesis;
+        try {
+            genesis = Genesis.decode(Files.readAllBytes(genesisFile()));
+        } catch (NoSuchFileException e) {
+            throw new IOException(genesisFile() + " is missing; copy it from another node's bundle", e);
+        } catch (MalformedException e) {
+            throw new IOException(genesisFile() + " cannot be read: " + e.getMessage()
+                    + ". If it is damaged, copy it from another node's bundle", e);
+        }
+        if (!genesis.cluster().equals(cluster)) {
+            throw new IOException(genesisFile() + " is the genesis of cluster " + genesis.cluster()
+                    + ", but the configuration names cluster " + cluster);
+        }
+        return genesis;
+    }
+}

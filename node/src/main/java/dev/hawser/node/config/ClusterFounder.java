@@ -1,0 +1,85 @@
+package dev.hawser.node.config;
+
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.client.Passes;
+import dev.hawser.client.Profile;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.files.OwnerOnly;
+import dev.hawser.transport.Der;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and those of {@link TrustFolder}. */
+public final class ClusterFounder {
+    private static final int PROFILE_SEEDS = 16;
+
+    /** {@code bundles} are in the order of the nodes. */
+    public record Founded(Genesis genesis, Profile admin, Authority authority, List<Bundle> bundles) {}
+
+    private ClusterFounder() {}
+
+    public static Founded found(Path out, List<NodeSpec> nodes, int shards) throws IOException {
+        return found(out, nodes, shards, Genesis.DEFAULT_REPLICAS, Genesis.DEFAULT_SETS_PER_NODE, _ -> Map.of());
+    }
+
+    /** {@code settings} gives a node's own configuration lines; see {@link Bundle#create}. */
+    public static Founded found(Path out, List<NodeSpec> nodes, int shards, int replicas, int setsPerNode,
+            Function<NodeSpec, Map<String, String>> settings) throws IOException {
+        if (Files.exists(adminProfile(out)) || Files.exists(AuthorityFile.beside(adminProfile(out)))) {
+            throw new IOException(out + " already holds a cluster; choose an empty folder");
+        }
+        nodes.forEach(Authority::hostsOf);
+        Authority authority = Authority.create();
+        BearerKey adminKey = new BearerKey(Passes.newKey(new SecureRandom()));
+        Genesis genesis = Genesis.create(nodes, shards, replicas, setsPerNode,
+                AuthorityKey.first(authority.signingKey().publicKey(), Der.bytes(authority.ca())), adminKey.hash());
+        byte[] encoded = genesis.encode();
+        OwnerOnly.createFolders(out);
+        List<Bundle> bundles;
+        try {
+            bundles = nodes.parallelStream().map(node -> {
+                try {
+                    Bundle bundle = Bundle.create(bundleFolder(out, node.id()), genesis.cluster(), encoded,
+                            genesis.topology(), authority, node, settings.apply(node));
+                    PrivateFiles.replace(bundle.firstBoot(),
+                            "The node deletes this file on its first start. Never put it back.\n");
+                    return bundle;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }).toList();
+        } catch (UncheckedIOException e) {
+            throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+        }
+        TrustFolder.write(out, genesis.cluster(), genesis.topology(), 0, List.of(authority));
+        int seeds = Math.min(PROFILE_SEEDS, nodes.size());
+        Profile admin = new Profile(genesis.cluster().toString(),
+                IntStream.range(0, seeds).mapToObj(i -> nodes.get(i * nodes.size() / seeds).client()).toList(),
+                List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
+                List.of());
+        AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
+        admin.save(adminProfile(out));
+        return new Founded(genesis, admin, authority, bundles);
+    }
+
+    public static Path bundleFolder(Path out, int node) {
+        return out.resolve("node-" + node);
+    }
+
+    public static Path adminProfile(Path out) {
+        return out.resolve("admin.profile");
+    }
+}

@@ -1,0 +1,115 @@
+package dev.hawser.node.config;
+
+import dev.hawser.client.files.SettingsFile;
+import dev.hawser.engine.loop.Settings;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.transport.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A node's configuration file. Relative paths in it start at the file's folder, which is the node's {@link Bundle}.
+ *
+ * @param cluster pins the genesis
+ * @param listenPeer where to listen; others dial the addresses in the directory, which may differ
+ * @param seeds peer addresses to dial while the node's copy of the directory gives it no link
+ * @param memoryBytes shared out among the caches and queues
+ * @param failureTimeout how long a peer may be silent before its shards elect other leaders
+ * @param repairGrace how long a peer may be away before its replicas are rebuilt elsewhere
+ * @param networkThreads 0 to choose by the number of cores
+ * @param cores this node's share of the machine, which paces its flushes
+ */
+public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
+        Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
+        int networkThreads, double cores) {
+    public static final String FILE_NAME = "node.conf";
+
+    private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
+            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores");
+    private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
+    private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30);
+    private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+    private static final long MIN_MEMORY = 4 << 20;
+
+    public static NodeConfig load(Path path) throws IOException {
+        return load(path, 1);
+    }
+
+    /** {@code nodesInProcess} divides the default memory and cores among the nodes that share this JVM. */
+    public static NodeConfig load(Path path, int nodesInProcess) throws IOException {
+        Path file = path.toAbsolutePath().normalize();
+        SettingsFile settings = new SettingsFile(file, "node configuration", NAMES);
+        long memory = Math.clamp(Runtime.getRuntime().maxMemory() / 2 / nodesInProcess, MIN_MEMORY, 1L << 30);
+        return new NodeConfig(file,
+                settings.required("node", value -> number(value, 1, 999_999_999)),
+                settings.required("cluster", value -> Hash.parse(
+                        require(value.matches("[0-9a-f]{64}"), value, "a cluster id is 64 lower-case hex digits"))),
+                settings.required("listen-peer", NodeConfig::address),
+                settings.required("listen-client", NodeConfig::address),
+                settings.required("listen-http", NodeConfig::address),
+                settings.path("data", "data"),
+                settings.path("pid-file", "node.pid"),
+                settings.optional("seeds", SettingsFile::addresses, List.of()),
+                settings.optional("memory", NodeConfig::memory, memory),
+                settings.optional("failure-timeout", value -> duration(value, 50),
+                        Duration.ofMillis(Settings.DEFAULT_FAILURE_MILLIS)),
+                settings.optional("repair-grace", value -> duration(value, 1000),
+                        Duration.ofMillis(Settings.DEFAULT_REPAIR_GRACE_MILLIS)),
+                settings.optional("network-threads", value -> number(value, 0, 64), 0),
+                settings.optional("cores", NodeConfig::cores,
+                        (double) Runtime.getRuntime().availableProcessors() / nodesInProcess));
+    }
+
+    public Bundle bundle() {
+        return new Bundle(Objects.requireNonNull(file.getParent()));
+    }
+
+    private static String address(String value) {
+        Addresses.parse(value);
+        return value;
+    }
+
+    private static int number(String value, int least, int most) {
+        int number = value.matches("[0-9]{1,9}") ? Integer.parseInt(value) : -1;
+        return require(number >= least && number <= most, number,
+                "\"" + value + "\" is not a whole number from " + least + " to " + most);
+    }
+
+    private static double cores(String value) {
+        double cores = value.matches("[0-9]{1,4}(\\.[0-9]{1,6})?") ? Double.parseDouble(value) : 0;
+        return require(cores > 0, cores, "\"" + value + "\" is not a number above 0, such as 4 or 0.25");
+    }
+
+    private static long memory(String value) {
+        long bytes = quantity(value, BYTES, "a size such as 64MiB or 2GiB");
+        return require(bytes >= MIN_MEMORY, bytes, "it must be at least 4MiB");
+    }
+
+    private static Duration duration(String value, long leastMillis) {
+        long millis = quantity(value, MILLIS, "a time such as 600ms, 30s, 10m or 2h");
+        return Duration.ofMillis(require(millis >= leastMillis && millis <= Duration.ofDays(3650).toMillis(), millis,
+                "it must be from " + leastMillis + "ms to ten years"));
+    }
+
+    private static long quantity(String value, Map<String, Long> units, String expected) {
+        Matcher parts = QUANTITY.matcher(value);
+        Long unit = parts.matches() ? units.get(parts.group(2)) : null;
+        if (unit == null) {
+            throw new IllegalArgumentException("\"" + value + "\" is not " + expected);
+        }
+        return Long.parseLong(parts.group(1)) * unit;
+    }
+
+    private static <T> T require(boolean condition, T value, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,186 @@
+package dev.hawser.node.operations;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.DirectoryMark;
+import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Listings;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.ReplicaStatus;
+import dev.hawser.admin.TenantInfo;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.OrderRefusedException;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.NodeReport;
+import dev.hawser.node.runtime.NodeContext;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.storage.Store;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
+public final class AdminOperations {
+    private static final int READMIT_BYTES = 1024;
+    private static final long LONGEST_PAUSE_MILLIS = 512;
+    private static final String CLIENT_PORT_UNREACHABLE = "most of its peers get no answer from this node's client"
+            + " port, so it leads only where no other member can; check `listen-client`, and any firewall between nodes";
+    private static final long PROCESS = new SecureRandom().nextLong();
+
+    private final Semaphore readmitting = new Semaphore(1);
+    private final NodeContext node;
+    private final Engine engine;
+    private final Directory directory;
+
+    private AdminOperations(NodeContext node) {
+        this.node = node;
+        engine = node.engine();
+        directory = engine.directory();
+    }
+
+    public static void register(NodeContext node, Operations operations) {
+        AdminOperations admin = new AdminOperations(node);
+        operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()));
+        operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write));
+        operations.registerForAdmins(AdminClient.VERSION,
+                (_, _) -> result(out -> out.number(admin.directory.version())));
+        operations.registerForAdmins(AdminClient.MARK,
+                (_, _) -> result(DirectoryMark.of(node.config().node(), admin.view())::write));
+        operations.registerForAdmins(AdminClient.OUTCOME,
+                (_, call) -> admin.outcome(WireReader.whole(call.body(), Id128::read)));
+        operations.registerForAdmins(AdminClient.GENESIS,
+                (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
+        operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
+        operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
+        operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
+        operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
+        operations.registerForAdmins(AdminClient.TENANTS, operations.onceCurrent(listing(admin.directory::tenants,
+                (each, out) -> new TenantInfo(each.name(), each.shards(), each.bytesPerSecond()).write(out))));
+        operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
+                admin.directory::credentials,
+                (each, out) -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label()).write(out))));
+        operations.registerForAdmins(AdminClient.GRANTS,
+                operations.onceCurrent(listing(admin.directory::grants, Grant::write)));
+        operations.registerForAdmins(AdminClient.AUDIT,
+                operations.onceCurrent(listing(admin.directory::audit, Outcome::write)));
+    }
+
+    private NodeStatus status() throws InterruptedException, ExecutionException {
+        NodeReport report = engine.report().get();
+        long cpuNanos = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+        Map<String, Long> byReason = new TreeMap<>(node.refusals().byCode());
+        Map<Integer, Map<String, Long>> bySender = new TreeMap<>();
+        for (NodeReport.Rejected rejected : report.rejected()) {
+            byReason.merge(rejected.reason().code(), rejected.count(), Long::sum);
+            bySender.computeIfAbsent(rejected.sender(), _ -> new TreeMap<>()).put(rejected.reason().code(),
+                    rejected.count());
+        }
+        List<String> alarms = Stream
+                .of(List.of(report.diskTrouble(), report.clientPortUnreachable() ? CLIENT_PORT_UNREACHABLE : ""),
+                        report.alarms(), node.alarms().recent())
+                .flatMap(List::stream).filter(text -> !text.isEmpty()).distinct().toList();
+        return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
+                cpuNanos, report.electionsWon(), engine.store().health() == Store.Health.FULL, report.unreachable(),
+                byReason, bySender, alarms,
+                report.replicas().stream().map(AdminOperations::replicaStatus).toList());
+    }
+
+    private DirectoryView view() {
+        return new DirectoryView(directory.version(), directory.tenantCount(),
+                directory.topology());
+    }
+
+    private Reply order(byte[] record) throws InterruptedException, ExecutionException {
+        Order order;
+        try {
+            order = directory.openOrder(record);
+        } catch (OrderRefusedException refusal) {
+            // Only the leader refuses: any other node may not have heard of a new authority yet.
+            boolean leads = engine.report().get().replicas().stream()
+                    .anyMatch(replica -> replica.shard() == Shards.DIRECTORY && replica.writable());
+            return Reply.Failure.of(leads ? ErrorCode.FORBIDDEN : ErrorCode.BEHIND,
+                    String.valueOf(refusal.getMessage()));
+        }
+        if (directory.outcome(order.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
+                && directory.outcome(order.id()) == null) {
+            return failure;
+        }
+        return directory.outcome(order.id()) == null
+                ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
+                : new Reply.Result(new byte[0]);
+    }
+
+    /** Any holder of a client certificate can call this, so it is kept to small orders, one at a time. */
+    private Reply readmit(byte[] record) throws InterruptedException, ExecutionException {
+        WireReader.require(record.length <= READMIT_BYTES, "an order this large needs an admin credential");
+        if (!readmitting.tryAcquire()) {
+            return Reply.Failure.of(ErrorCode.OVERLOADED, "another order without a credential is being checked");
+        }
+        try {
+            Reply reply = order(record);
+            return reply instanceof Reply.Failure
+                    ? reply
+                    : result(out -> out.number(
+                            Objects.requireNonNull(directory.outcome(directory.openOrder(record).id())).index()));
+        } catch (OrderRefusedException overtaken) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(overtaken.getMessage()));
+        } finally {
+            readmitting.release();
+        }
+    }
+
+    /** An order that the leader has applied reaches the other nodes a moment later. */
+    private Reply outcome(Id128 order) throws InterruptedException {
+        for (long pause = 1; directory.outcome(order) == null && pause <= LONGEST_PAUSE_MILLIS; pause *= 2) {
+            Thread.sleep(pause);
+        }
+        Outcome outcome = directory.outcome(order);
+        return outcome == null
+                ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not applied that order")
+                : result(outcome::write);
+    }
+
+    private Reply announce(byte[] body) {
+        node.alarms().log(WireReader.whole(body, in -> "operator " + in.string() + " asks to " + in.string()));
+        return new Reply.Result(new byte[0]);
+    }
+
+    private Reply vouch(byte[] body) throws InterruptedException, ExecutionException {
+        return engine.vouch(WireReader.whole(body, Vouch::read)).get();
+    }
+
+    private static <T> Operations.Handler listing(Supplier<List<T>> items, BiConsumer<T, WireWriter> write) {
+        return (_, call) -> Operations.inTurn(4L * Listings.PAGE_BYTES,
+                () -> new Reply.Result(Listings.page(call.body(), items.get(), write)));
+    }
+
+    private static Reply result(Consumer<WireWriter> write) {
+        WireWriter out = new WireWriter();
+        write.accept(out);
+        return new Reply.Result(out.toBytes());
+    }
+
+    private static ReplicaStatus replicaStatus(NodeReport.ReplicaReport report) {
+        return new ReplicaStatus(report.shard(), report.leader(), report.term(), report.standing(), report.writable(),
+                report.roster(), report.committed().index(), report.last());
+    }
+}

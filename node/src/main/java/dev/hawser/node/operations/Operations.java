@@ -1,0 +1,172 @@
+package dev.hawser.node.operations;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.replicas.RefusedException;
+import dev.hawser.node.runtime.Alarms;
+import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.wire.MalformedException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The named operations that {@link Request.Call} reaches. Each call has a virtual thread, so a handler may block. */
+public final class Operations {
+    /** A virtual thread's stack, and what a handler may use without asking. */
+    private static final int CALL_BYTES = 32 << 10;
+    private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
+    private static final Credential NOBODY = new Credential(0, 0, Access.REVOKED, Set.of(), "");
+    private static final Reply UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
+            "the credential is unknown or revoked");
+
+    /** The credential is valid; what it may do is for the handler to check, unless it was registered for admins. */
+    public interface Handler {
+        Reply call(Credential credential, Request.Call call) throws Exception;
+    }
+
+    private record Running(Reservation reservation, Executor bulk) {}
+
+    private final Directory directory;
+    private final Alarms alarms;
+    private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private final Set<String> keyless = ConcurrentHashMap.newKeySet();
+    private final BooleanSupplier directoryIsCurrent;
+    private final NodeThreads threads;
+
+    public Operations(Directory directory, BooleanSupplier directoryIsCurrent, Alarms alarms, NodeThreads threads) {
+        this.threads = threads;
+        this.directoryIsCurrent = directoryIsCurrent;
+        this.directory = directory;
+        this.alarms = alarms;
+    }
+
+    public void register(String name, BiFunction<Credential, byte[], CompletableFuture<Reply>> handler) {
+        registerBlocking(name, (credential, call) -> handler.apply(credential, call.body()).get());
+    }
+
+    public void registerBlocking(String name, Handler handler) {
+        if (handlers.putIfAbsent(name, handler) != null) {
+            throw new IllegalArgumentException("there is already an operation called " + name);
+        }
+    }
+
+    /** For a call that carries its own proof. The handler is given a credential that allows nothing. */
+    public void registerKeyless(String name, Handler handler) {
+        registerBlocking(name, handler);
+        keyless.add(name);
+    }
+
+    public void registerForAdmins(String name, Handler handler) {
+        registerBlocking(name, (credential, call) -> credential.admin()
+                ? handler.call(credential, call)
+                : Reply.Failure.of(ErrorCode.FORBIDDEN,
+                        "this needs an admin credential, such as the one in admin.profile"));
+    }
+
+    /**
+     * For a handler that shows tenants' names or data. A node that has just started, or is cut off, may honour a credential
+     * that was revoked while it was away. Other handlers must work then, since they are how an operator brings it back.
+     */
+    public Handler onceCurrent(Handler handler) {
+        return (credential, call) -> {
+            if (!directoryIsCurrent.getAsBoolean()) {
+                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting, or is cut off");
+            }
+            // It may have caught up since the call was let in.
+            return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);
+        };
+    }
+
+    /** For a handler, before it uses more: adds to its call's reservation, or ends the call as overloaded. */
+    public static void reserve(Resource resource, long amount) {
+        reserve(RUNNING.get().reservation(), resource, amount);
+    }
+
+    /** For a handler that is about to make a proof, whose size it cannot know yet. */
+    public static void reserveProof() {
+        Reservation reservation = RUNNING.get().reservation();
+        if (reservation.isPayerOutOfMemory()) {
+            throw new RefusedException(reservation.refusal(Resource.BYTES));
+        }
+        reserve(reservation, Resource.PROOFS, 1);
+    }
+
+    /** For a handler that reads much: waits for its payer's turn at the bulk threads, reserves, and works there. */
+    public static <T> T inTurn(long bytes, Supplier<T> work) {
+        Running running = RUNNING.get();
+        try {
+            return CompletableFuture.supplyAsync(() -> {
+                reserve(running.reservation(), Resource.BYTES, bytes);
+                return work.get();
+            }, running.bulk()).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static void reserve(Reservation reservation, Resource resource, long amount) {
+        if (!reservation.add(resource, amount)) {
+            throw new RefusedException(reservation.refusal(resource));
+        }
+    }
+
+    public void handle(Request.Call call, Reservation reservation, Consumer<Reply> reply) {
+        long version = directory.version();
+        Credential credential = keyless.contains(call.operation()) ? NOBODY : directory.authenticate(call.key());
+        Handler handler = handlers.get(call.operation());
+        if (credential == null) {
+            reply.accept(Directory.notBefore(call.key()) > version
+                    ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not yet heard of that credential")
+                    : UNAUTHENTICATED);
+        } else if (handler == null) {
+            reply.accept(Reply.Failure.of(ErrorCode.BAD_REQUEST, "this node has no such operation"));
+        } else if (!reservation.add(Resource.CALLS, 1)) {
+            reply.accept(reservation.refusal(Resource.CALLS));
+        } else {
+            Running running = new Running(reservation, threads.bulk(reservation.payer()));
+            Thread.startVirtualThread(() -> reply.accept(keep(call, reservation,
+                    ScopedValue.where(RUNNING, running).call(() -> run(handler, credential, call)))));
+        }
+    }
+
+    /** Gives back all but the reply's memory. The outcome of a change is never withheld. */
+    private static Reply keep(Request.Call call, Reservation reservation, Reply reply) {
+        reservation.resize(Resource.CALLS, 0);
+        reservation.resize(Resource.PROOFS, 0);
+        return reservation.resize(Resource.BYTES, Footprint.REQUEST_BYTES + Footprint.of(reply)) || !call.isQuery()
+                ? reply
+                : reservation.refusal(Resource.BYTES);
+    }
+
+    private Reply run(Handler handler, Credential credential, Request.Call call) {
+        try {
+            reserve(Resource.BYTES, CALL_BYTES);
+            return handler.call(credential, call);
+        } catch (RefusedException e) {
+            return e.failure();
+        } catch (Exception e) {
+            Throwable cause = e instanceof ExecutionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
+            if (cause instanceof MalformedException) {
+                return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the request is malformed: " + cause.getMessage());
+            }
+            alarms.raise("the operation " + call.operation() + " failed: " + cause);
+            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, call.operation() + " failed: " + cause);
+        }
+    }
+}

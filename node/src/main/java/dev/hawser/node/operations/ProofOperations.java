@@ -1,0 +1,215 @@
+package dev.hawser.node.operations;
+
+import dev.hawser.admin.ProofCalls;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.api.pools.Resource;
+import dev.hawser.client.HawserClient;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.Engine;
+import dev.hawser.engine.replicas.RefusedException;
+import dev.hawser.proof.End;
+import dev.hawser.proof.ExportPage;
+import dev.hawser.proof.Grounds;
+import dev.hawser.proof.Receipt;
+import dev.hawser.proof.ReceiptJson;
+import dev.hawser.proof.TrustRoot;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Serves receipts, and the parts that an export is made of. None of it writes anything. */
+public final class ProofOperations {
+    private static final int CHECKPOINT_SECONDS = 5;
+    /** A page ends with the entry that takes it past 1 MiB, and is copied once. */
+    private static final int PAGE_BYTES = 4 << 20;
+    /** JSON may spell a byte in six, and the text is copied twice on its way out. */
+    private static final int RECEIPT_BYTES_PER_BYTE = 20;
+
+    private interface Operation {
+        byte[] serve(ProofCalls caller, Tenant tenant, WireReader in) throws Exception;
+    }
+
+    private final Engine engine;
+    private final Directory directory;
+    private final HawserClient client;
+    private final GroundsGatherer gatherer;
+
+    private ProofOperations(Engine engine, HawserClient client) {
+        this.engine = engine;
+        this.directory = engine.directory();
+        this.client = client;
+        this.gatherer = new GroundsGatherer(directory);
+    }
+
+    /** {@code client} reaches the other nodes, under each caller's own credential. */
+    public static void register(Operations operations, Engine engine, HawserClient client) {
+        ProofOperations proofs = new ProofOperations(engine, client);
+        Map.<String, Operation>of(Request.Call.RECEIPT, proofs::receipt, ProofCalls.CHECKPOINT, proofs::checkpoint,
+                ProofCalls.GROUNDS, proofs::grounds, ProofCalls.ATTEST, proofs::attest, ProofCalls.PAGE, proofs::page,
+                ProofCalls.END, proofs::end)
+                .forEach((name, operation) -> operations.registerBlocking(name,
+                        operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
+    }
+
+    private Reply authorised(Credential credential, Request.Call call, Operation operation) throws Exception {
+        WireReader in = new WireReader(call.body());
+        String name = in.string();
+        Tenant tenant = directory.tenant(name);
+        if (tenant == null || !credential.mayRead(name)) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, "this credential may not read that tenant");
+        }
+        try {
+            return new Reply.Result(operation.serve(new ProofCalls(client.withKey(call.key()), name), tenant, in));
+        } catch (RefusedException e) {
+            return e.failure();
+        } catch (DamagedException e) {
+            return Reply.Failure.of(ErrorCode.UNAVAILABLE, e.getMessage() + "; ask another replica");
+        }
+    }
+
+    private byte[] receipt(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        Operations.reserveProof();
+        String stream = in.string();
+        long version = in.number();
+        String id = in.optional(WireReader::string);
+        int shard = tenant.shards().shardOf(stream);
+        // After a fresh commit, an event that is not here is not anywhere.
+        freshCommit(shard);
+        Id128 streamKey = Draft.streamKey(tenant.id(), stream);
+        long index = id == null
+                ? engine.store().findVersion(shard, streamKey, version)
+                : engine.store().findEvent(shard, Draft.eventKey(streamKey, id));
+        Entry entry = index == 0 ? null : engine.store().entry(shard, index);
+        if (entry == null || !(entry.body() instanceof Batch batch)) {
+            // A replica that has left since also finds nothing, and this refuses in that case.
+            freshCommit(shard);
+            throw refusal(ErrorCode.BAD_REQUEST,
+                    "the stream has no " + (id == null ? "version " + version : "event with that id"));
+        }
+        if (id != null) {
+            version = batch.firstVersion() + batch.draft().events().stream().map(Event::id).toList().indexOf(id);
+        }
+        Operations.reserve(Resource.BYTES,
+                batch.weight() + RECEIPT_BYTES_PER_BYTE * Footprint.of(batch.stored(version, index)));
+        Checkpoint checkpoint = checkpoint(shard, index);
+        Grounds grounds = gatherer.gather(caller, tenant, List.of(checkpoint.claim()));
+        Receipt receipt = Receipt.of(entry, version, checkpoint, grounds);
+        GroundsGatherer.requireHolds(() -> receipt.verify(TrustRoot.of(directory.cluster())));
+        return ReceiptJson.encode(receipt);
+    }
+
+    private byte[] checkpoint(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        WireWriter out = new WireWriter();
+        checkpoint(own(tenant, in.smallNumber()), 0).write(out);
+        return out.toBytes();
+    }
+
+    private byte[] end(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        int shard = own(tenant, in.smallNumber());
+        String challenge = in.string();
+        String problem = End.challengeProblem(challenge);
+        if (problem != null) {
+            throw refusal(ErrorCode.BAD_REQUEST, problem);
+        }
+        // The time is taken first, so that the position covers all that was acknowledged before it.
+        long now = System.currentTimeMillis();
+        Position position = freshCommit(shard);
+        WireWriter out = new WireWriter();
+        new End(position, now,
+                engine.signer().seal(End.statement(directory.cluster(), tenant.id(), challenge, shard, position, now)))
+                .write(out);
+        return out.toBytes();
+    }
+
+    private byte[] grounds(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
+        Operations.reserveProof();
+        return gatherer.gather(caller, tenant, claims(tenant, in)).write(new WireWriter()).toBytes();
+    }
+
+    private byte[] attest(ProofCalls caller, Tenant tenant, WireReader in) {
+        WireWriter out = new WireWriter();
+        engine.signer().seal(gatherer.attestation(tenant, claims(tenant, in)).digest(directory.cluster())).write(out);
+        return out.toBytes();
+    }
+
+    private byte[] page(ProofCalls caller, Tenant tenant, WireReader in) {
+        Claim covering = Claim.read(in);
+        int shard = own(tenant, covering.shard());
+        long first = in.number();
+        long last = in.number();
+        WireReader.require(first >= 1 && first <= last && last <= covering.position().index(), "bad range");
+        // A client learns the hashes of committed entries only, so this keeps uncommitted ones from it.
+        Store.Slot slot = engine.store().slot(shard, covering.position().index());
+        if (slot == null || !slot.position().equals(covering.position())) {
+            throw refusal(ErrorCode.BEHIND, "this node does not hold that entry of shard " + shard);
+        }
+        Operations.reserveProof();
+        return Operations.inTurn(PAGE_BYTES,
+                () -> ExportPage.encode(index -> run(shard, index), tenant.id(), first, last));
+    }
+
+    private Run run(int shard, long index) {
+        Run run = engine.store().run(shard, index);
+        if (run == null) {
+            throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
+        }
+        return run;
+    }
+
+    private Checkpoint checkpoint(int shard, long index) throws InterruptedException {
+        return fromMajority(shard, engine.checkpoint(shard, index));
+    }
+
+    private Position freshCommit(int shard) throws InterruptedException {
+        return fromMajority(shard, engine.freshCommit(shard));
+    }
+
+    private static <T> T fromMajority(int shard, Future<T> asked) throws InterruptedException {
+        try {
+            return asked.get(CHECKPOINT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw e.getCause() instanceof RefusedException refused
+                    ? refused
+                    : refusal(ErrorCode.UNAVAILABLE, "no majority of shard " + shard + " answered");
+        }
+    }
+
+    private static List<Claim> claims(Tenant tenant, WireReader in) {
+        List<Claim> claims = in.list(Limits.TENANT_SHARDS, Claim::read);
+        claims.forEach(claim -> own(tenant, claim.shard()));
+        return claims;
+    }
+
+    private static int own(Tenant tenant, int shard) {
+        if (!tenant.shards().contains(shard)) {
+            throw refusal(ErrorCode.FORBIDDEN, "the tenant does not live on shard " + shard);
+        }
+        return shard;
+    }
+
+    static RefusedException refusal(ErrorCode code, String message) {
+        return new RefusedException(Reply.Failure.of(code, message));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.hawser.node.peers;
+
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.transport.Refusal;
+import dev.hawser.transport.RefusedException;
+import dev.hawser.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** Opens the connections that a node lacks: to the peers that it wants, and to its seeds while it is lost. */
+final class Dialler {
+    private static final int CONNECT_MILLIS = 1000;
+
+    private final PeerLinks links;
+    private final LinkSettings settings;
+    private final LinkHost host;
+    private final KeyRing keys;
+    private final EventLoopGroup network;
+    private final Executor control;
+    private final Map<Integer, String> seedsFound = new HashMap<>();
+    private Map<Integer, String> wanted = Map.of();
+    private int lonelyTicks;
+    private int seedTicks;
+    private int nextSeed;
+
+    Dialler(PeerLinks links, LinkSettings settings, LinkHost host, KeyRing keys, EventLoopGroup network,
+            Executor control) {
+        this.links = links;
+        this.settings = settings;
+        this.host = host;
+        this.keys = keys;
+        this.network = network;
+        this.control = control;
+    }
+
+    void want(Map<Integer, String> peers) {
+        wanted = peers;
+        assignAddresses();
+    }
+
+    private void assignAddresses() {
+        Stream.concat(wanted.keySet().stream(), seedsFound.keySet().stream())
+                .filter(node -> node != settings.node()).forEach(links::state);
+        links.states().forEach(state -> state.address = wanted.getOrDefault(state.node, seedsFound.get(state.node)));
+    }
+
+    /** Seeds are for a node that the directory does not know yet, or whose old copy names only peers that are gone. */
+    void tickSeeds() {
+        boolean linked = links.states().stream()
+                .anyMatch(state -> state.data != null && wanted.containsKey(state.node));
+        lonelyTicks = linked ? 0 : lonelyTicks + 1;
+        if (host.enlisted() && lonelyTicks < settings.ticks(settings.silenceMillis())) {
+            seedTicks = 0;
+            if (linked && !seedsFound.isEmpty()) {
+                seedsFound.clear();
+                assignAddresses();
+            }
+        } else if (seedTicks++ % settings.ticks(500) == 0 && !settings.seeds().isEmpty()) {
+            String seed = settings.seeds().get(Math.floorMod(nextSeed++, settings.seeds().size()));
+            if (!seedsFound.containsValue(seed)) {
+                askWhoIsAt(seed);
+            }
+        }
+    }
+
+    private void askWhoIsAt(String seed) {
+        Sockets.dial(network.next(), keys.current().dialPeer(), seed, CONNECT_MILLIS, secured -> {
+            secured.channel().close();
+            return secured.remote().node();
+        }).whenCompleteAsync((node, failure) -> {
+            if (failure == null) {
+                seedsFound.put(node, seed);
+                assignAddresses();
+            } else {
+                report(seed, failure);
+            }
+        }, control);
+    }
+
+    /** Dials a lane that is missing, or that still shows this node's previous key. */
+    void maintain(PeerState state) {
+        NodeKeys own = keys.current();
+        for (Lane lane : Lane.ALL) {
+            Link link = state.link(lane);
+            if (link == null || link.ownRank < own.rank()) {
+                // The lower id goes first, which spares most pairs a duplicate handshake.
+                boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
+                if (myTurn && state.address != null && state.mayDial(System.nanoTime())) {
+                    dial(state, state.address, lane, own);
+                }
+                return;
+            }
+        }
+    }
+
+    private void dial(PeerState state, String address, Lane lane, NodeKeys own) {
+        state.dialling = true;
+        Sockets.dial(network.next(), own.dialPeer(), address, CONNECT_MILLIS,
+                secured -> links.open(secured, true)).whenCompleteAsync((link, failure) -> {
+                    if (failure != null) {
+                        report(address, failure);
+                        state.dialEnded(false, System.nanoTime());
+                    } else if (link.peer.node() != state.node) {
+                        report(address, new RefusedException(Refusal.WRONG_NODE,
+                                "node " + link.peer.node() + " answers there, not node " + state.node));
+                        link.close();
+                        state.dialEnded(false, System.nanoTime());
+                    } else {
+                        links.greeter.greet(state, link, lane);
+                    }
+                }, control);
+    }
+
+    private void report(String address, Throwable failure) {
+        if (failure instanceof RefusedException refused) {
+            host.refused(refused.refusal());
+            host.alarm("the peer at " + address + " is refused: " + refused.getMessage());
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package dev.hawser.node.peers;
+
+import dev.hawser.peer.gate.Peer;
+import dev.hawser.transport.Refusal;
+import java.nio.ByteBuffer;
+
+/** The node as its links see it. Called from the network's threads and the pulse thread. */
+public interface LinkHost {
+    /** The buffer is valid only during the call. */
+    void receive(Peer from, ByteBuffer frame);
+
+    /** While true, data lanes are not read. Call {@link PeerLinks#resume()} after anything that may clear it. */
+    boolean backlogged();
+
+    /** A data lane has opened, or frames to that node were lost. */
+    void linked(int node);
+
+    /** A link has room again, or has been paused for the backlog. */
+    void wake();
+
+    byte[] pulse(int to);
+
+    void heard(Peer from, ByteBuffer pulse);
+
+    void lost(int node);
+
+    /** Whether the node's own copy of the directory has heard of it. */
+    boolean enlisted();
+
+    void refused(Refusal refusal);
+
+    void alarm(String message);
+}

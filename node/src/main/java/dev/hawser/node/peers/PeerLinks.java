@@ -1,0 +1,257 @@
+package dev.hawser.node.peers;
+
+import dev.hawser.node.keys.KeyRing;
+import dev.hawser.node.keys.KnownTrust;
+import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.Refusal;
+import dev.hawser.transport.Sockets;
+import dev.hawser.wire.WireWriter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one connection for each peer and {@link Lane}. Either side may dial, and the newest connection replaces the one
+ * before it, which is also how a new key comes into use without a gap. Every decision is made on the pulse thread.
+ */
+public final class PeerLinks implements AutoCloseable {
+    /** One alarm, however many peers say so. */
+    public static final String KEY_RETIRED = "peers refuse this node: retired_key; it has been removed, or needs a new"
+            + " key from `hawser keys enrol`";
+    private static final int MAX_CONNECTIONS = 8192;
+
+    private final LinkSettings settings;
+    private final LinkHost host;
+    private final KeyRing keys;
+    private final KeyWatch watch;
+    private final EventLoop loop;
+    private final Dialler dialler;
+    private final Pulses pulses;
+    final Greeter greeter;
+    private final Acceptor acceptor;
+    private final Map<Integer, PeerState> states = new ConcurrentHashMap<>();
+    private final Queue<Link> paused = new ConcurrentLinkedQueue<>();
+    private @Nullable Future<?> ticker;
+    private boolean closed;
+
+    /** Binds the peer port. Connections are turned away until {@link #start}. */
+    public PeerLinks(LinkSettings settings, LinkHost host, KeyRing keys, KnownTrust trust, EventLoopGroup network,
+            EventLoopGroup dataLoops, EventLoop pulseLoop) throws IOException {
+        this.settings = settings;
+        this.host = host;
+        this.keys = keys;
+        watch = new KeyWatch(trust);
+        this.loop = pulseLoop;
+        dialler = new Dialler(this, settings, host, keys, network, this::control);
+        pulses = new Pulses(settings, host, this::sever);
+        greeter = new Greeter(this, settings, host, keys, watch, pulseLoop, dataLoops);
+        acceptor = new Acceptor(network, "peers", settings.listen(), () -> keys.current().acceptPeer(), MAX_CONNECTIONS,
+                secured -> open(secured, false), host::refused);
+    }
+
+    public void start() {
+        control(() -> ticker = loop.scheduleWithFixedDelay(this::tick, 0, settings.pulseMillis(),
+                TimeUnit.MILLISECONDS));
+    }
+
+    /** Names the peers to keep links to. */
+    public void connect(Map<Integer, String> peers) {
+        Map<Integer, String> copy = Map.copyOf(peers);
+        control(() -> dialler.want(copy));
+    }
+
+    /** Sends a frame on the data lane, or drops it if there is none. It is encoded on the connection's thread. */
+    public void send(int node, Consumer<WireWriter> frame) {
+        Link link = data(node);
+        if (link != null) {
+            link.send(frame);
+        }
+    }
+
+    public boolean hasRoom(int node) {
+        Link link = data(node);
+        return link != null && link.hasRoom();
+    }
+
+    /** The peers with an open data lane, and the rank of the key that each showed. */
+    public Map<Integer, Long> linked() {
+        return states.values().stream().map(state -> state.data).filter(Objects::nonNull)
+                .collect(Collectors.toMap(link -> link.peer.node(), link -> link.peer.keyRank()));
+    }
+
+    /** Reads paused data lanes again if the backlog has cleared. Cheap when none is paused. */
+    public void resume() {
+        if (!paused.isEmpty() && !host.backlogged()) {
+            for (Link link = paused.poll(); link != null; link = paused.poll()) {
+                link.resume();
+            }
+        }
+    }
+
+    /** Closes the links whose keys are no longer in force, and replaces those that show this node's previous key. */
+    public void keysChanged() {
+        control(() -> {
+            for (Link link : watch.overtaken()) {
+                if (link.equals(data(link.peer.node()))) {
+                    host.refused(Refusal.RETIRED_KEY);
+                }
+                link.cut();
+            }
+            states.values().forEach(this::maintain);
+        });
+    }
+
+    /**
+     * Runs {@code action} once the links show this node's newest key, or have had long enough. Only then is it safe to
+     * have the old key retired.
+     */
+    public void afterRekeying(Runnable action) {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Sockets.HANDSHAKE_MILLIS);
+        control(() -> awaitRekeying(action, deadline));
+    }
+
+    private void awaitRekeying(Runnable action, long deadline) {
+        long rank = keys.current().rank();
+        boolean waiting = states.values().stream().filter(state -> state.address != null)
+                .flatMap(state -> Lane.ALL.stream().map(state::link))
+                .anyMatch(link -> link != null && link.ownRank < rank);
+        if (waiting && !closed && System.nanoTime() - deadline < 0) {
+            loop.schedule(() -> awaitRekeying(action, deadline), settings.pulseMillis(), TimeUnit.MILLISECONDS);
+        } else {
+            action.run();
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.submit(() -> {
+            closed = true;
+            if (ticker != null) {
+                ticker.cancel(false);
+            }
+            watch.cutAll();
+        }).awaitUninterruptibly();
+        acceptor.close();
+    }
+
+    private @Nullable Link data(int node) {
+        PeerState state = states.get(node);
+        return state == null ? null : state.data;
+    }
+
+    PeerState state(int node) {
+        return states.computeIfAbsent(node, PeerState::new);
+    }
+
+    Collection<PeerState> states() {
+        return states.values();
+    }
+
+    void control(Runnable task) {
+        if (!loop.isShuttingDown()) {
+            loop.execute(task);
+        }
+    }
+
+    boolean running() {
+        return ticker != null && !closed;
+    }
+
+    private void tick() {
+        try {
+            dialler.tickSeeds();
+            for (PeerState state : states.values()) {
+                pulses.tick(state);
+                maintain(state);
+            }
+        } catch (RuntimeException e) {
+            // Thrown on, it would silently cancel the ticker.
+            host.alarm("sending pulses failed: " + e);
+        }
+    }
+
+    void maintain(PeerState state) {
+        if (running() && !watch.removed(state.node)) {
+            dialler.maintain(state);
+        }
+    }
+
+    /** Takes over a connection that has just been authenticated. Runs on that connection's thread. */
+    Link open(Sockets.Secured secured, boolean dialled) {
+        Link link = new Link(this, host, secured, dialled, settings.roomBytes());
+        control(() -> {
+            boolean room = watch.add(link);
+            link.whenClosed(() -> control(() -> forget(link)));
+            if (!running()) {
+                link.close();
+            } else if (!room) {
+                host.refused(Refusal.TOO_MANY_CONNECTIONS);
+                link.close();
+            }
+        });
+        return link.start();
+    }
+
+    /** Makes a greeted link the one in use for its lane. */
+    void use(PeerState state, Lane lane, Link link) {
+        state.set(lane, link);
+        if (lane == Lane.DATA) {
+            host.linked(state.node);
+        }
+        pulses.send(state);
+    }
+
+    private void forget(Link link) {
+        watch.remove(link);
+        PeerState state = states.get(link.peer.node());
+        if (state == null || closed) {
+            return;
+        }
+        if (link.equals(state.attempt)) {
+            state.dialEnded(false, System.nanoTime());
+        }
+        for (Lane lane : Lane.ALL) {
+            if (link.equals(state.link(lane))) {
+                state.set(lane, null);
+                host.lost(state.node);
+            }
+        }
+        maintain(state);
+    }
+
+    /** Closes both lanes. */
+    void sever(PeerState state) {
+        for (Lane lane : Lane.ALL) {
+            Link link = state.link(lane);
+            if (link != null) {
+                state.set(lane, null);
+                link.cut();
+                host.lost(state.node);
+            }
+        }
+    }
+
+    void pulsed(Link link, ByteBuffer frame) {
+        // A pulse can overtake the connection's move to this thread; another follows.
+        if (loop.inEventLoop()) {
+            pulses.heard(state(link.peer.node()), link, frame);
+        }
+    }
+
+    void paused(Link link) {
+        paused.add(link);
+        host.wake();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.hawser.node.runtime;
+
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.RoundRobin;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Lets payers take turns on a pool of threads. None gets more than half of them, so a light one seldom waits at all. */
+final class FairExecutor {
+    private record Task(Payer payer, Runnable work) {}
+
+    private final Executor pool;
+    private final int threadsEach;
+    private final RoundRobin<Task> waiting = new RoundRobin<>();
+    private final Map<Payer, Integer> running = new HashMap<>();
+    private int idle;
+
+    FairExecutor(Executor pool, int threads) {
+        this.pool = pool;
+        threadsEach = Math.max(1, threads / 2);
+        idle = threads;
+    }
+
+    /** The queue is bounded by its callers: every task belongs to a reservation. */
+    synchronized void execute(Payer payer, Runnable work) {
+        waiting.add(payer, new Task(payer, work));
+        startNext();
+    }
+
+    private void startNext() {
+        Task task = idle == 0 ? null : waiting.poll(payer -> running.getOrDefault(payer, 0) < threadsEach);
+        if (task != null) {
+            idle--;
+            running.merge(task.payer(), 1, Integer::sum);
+            pool.execute(() -> run(task));
+        }
+    }
+
+    private void run(Task task) {
+        try {
+            task.work().run();
+        } finally {
+            finished(task.payer());
+        }
+    }
+
+    private synchronized void finished(Payer payer) {
+        idle++;
+        running.computeIfPresent(payer, (_, count) -> count == 1 ? null : count - 1);
+        startNext();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.hawser.node.runtime;
+
+import dev.hawser.api.pools.Payer;
+import dev.hawser.transport.Sockets;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
+public final class NodeThreads implements AutoCloseable {
+    private static final int IDLE_SECONDS = 10;
+
+    private final EventLoopGroup network;
+    private final EventLoopGroup links;
+    private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
+    private final EventLoopGroup engines;
+    private final ExecutorService logWriters;
+    private final ExecutorService housekeeping;
+    private final ExecutorService reads;
+    private final Executor groupedReads;
+    private final ExecutorService bulk;
+    private final FairExecutor bulkInTurns;
+    private final ExecutorService keys = pool("hawser-keys", 1);
+
+    /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
+    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
+        // A writer spends its time waiting for a sync, so writers are not limited to the cores.
+        logWriters = pool("hawser-log", Math.min(nodes, 64));
+        housekeeping = pool("hawser-store", Math.min(nodes, cores));
+        network = Sockets.loops("hawser-net", networkThreads);
+        links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
+        engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
+        reads = pool("hawser-read", Math.clamp(cores, 2, 8));
+        groupedReads = new BatchingExecutor(reads);
+        int bulkThreads = Math.clamp(cores, 2, 12);
+        bulk = pool("hawser-bulk", bulkThreads);
+        bulkInTurns = new FairExecutor(bulk, bulkThreads);
+    }
+
+    /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
+    public static NodeThreads forOneNode(int networkThreads) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new NodeThreads(networkThreads > 0 ? networkThreads : Math.clamp(cores / 2, 1, 4), cores > 1 ? 1 : 0,
+                cores, 1);
+    }
+
+    /** For several nodes in one process. They share threads, and nothing that they have verified. */
+    public static NodeThreads shared(int nodes) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes);
+    }
+
+    /** For clients' sockets, and all handshakes. Nothing that runs here may block. */
+    public EventLoopGroup network() {
+        return network;
+    }
+
+    /** For peers' data lanes, so that no crowd of clients or strangers delays a commit. */
+    public EventLoopGroup links() {
+        return links;
+    }
+
+    public EventLoop pulses() {
+        return pulses.next();
+    }
+
+    public EventLoop engine() {
+        return engines.next();
+    }
+
+    /** For work that waits for the disk. Bulk work has threads of its own, so that it delays nothing else. */
+    public Executor offload(boolean isBulk) {
+        return isBulk ? bulk : groupedReads;
+    }
+
+    /** For bulk work that a caller has asked for. Payers take turns. */
+    public Executor bulk(Payer payer) {
+        return task -> bulkInTurns.execute(payer, task);
+    }
+
+    public Executor logWriters() {
+        return logWriters;
+    }
+
+    public Executor housekeeping() {
+        return housekeeping;
+    }
+
+    /** For the files of a bundle. */
+    public Executor keys() {
+        return keys;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
+        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+                .toList()
+                .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
+    }
+
+    private static ExecutorService pool(String name, int threads) {
+        // The queue is bounded by its callers: every task belongs to an admitted request or a windowed copy.
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(threads, threads, IDLE_SECONDS, TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(), new DefaultThreadFactory(name, true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

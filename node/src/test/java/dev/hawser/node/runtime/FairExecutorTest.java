@@ -1,0 +1,41 @@
+package dev.hawser.node.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hawser.api.pools.Payer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FairExecutorTest {
+    private final Queue<Runnable> threads = new ArrayDeque<>();
+    private final FairExecutor executor = new FairExecutor(threads::add, 4);
+    private final List<String> ran = new ArrayList<>();
+
+    @Test
+    void aTenantWithABacklogLeavesThreadsFree() {
+        submit("hog", 300);
+        assertEquals(2, threads.size());
+        submit("neighbour", 1);
+        assertEquals(3, threads.size());
+    }
+
+    @Test
+    void whenEveryThreadIsBusyANewcomerWaitsForOneTaskOfEachOther() {
+        submit("a", 300);
+        submit("b", 300);
+        submit("neighbour", 1);
+        while (!threads.isEmpty()) {
+            threads.remove().run();
+        }
+        assertEquals(601, ran.size());
+        assertEquals(List.of("a", "a", "b", "b", "a", "neighbour"), ran.subList(0, 6));
+    }
+
+    private void submit(String tenant, int tasks) {
+        IntStream.range(0, tasks).forEach(_ -> executor.execute(Payer.tenant(tenant), () -> ran.add(tenant)));
+    }
+}

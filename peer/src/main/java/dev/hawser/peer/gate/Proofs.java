@@ -1,0 +1,123 @@
+package dev.hawser.peer.gate;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SealChecker;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.protocol.trust.Membership;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a majority signed something. Thread-safe. Each method returns null if the proof holds. */
+public final class Proofs {
+    private final Membership membership;
+    private final SealChecker seals;
+
+    public Proofs(Membership membership) {
+        this(membership, SealChecker.FEW_SIGNATURES);
+    }
+
+    public Proofs(Membership membership, int rememberedSignatures) {
+        this.membership = membership;
+        this.seals = new SealChecker(membership.cluster(), membership::authority, rememberedSignatures);
+    }
+
+    public boolean verifies(Seal seal, Hash statement) {
+        return seals.verifies(seal, statement);
+    }
+
+    @Nullable
+    Rejection check(Seal seal, Hash statement) {
+        // Asked first, since the authority could become known between a failed check and this one.
+        if (membership.authority(KeyRank.authority(seal.signer().rank())) == null) {
+            return Rejection.UNKNOWN_AUTHORITY;
+        }
+        return verifies(seal, statement) ? null : Rejection.BAD_SIGNATURE;
+    }
+
+    long signaturesChecked() {
+        return seals.signaturesChecked();
+    }
+
+    public boolean isRetired(Seal seal) {
+        return membership.isRetired(seal.node(), seal.signer().rank());
+    }
+
+    /** A term outlives the keys and members that elected it, so their retirement is judged against the shard's log. */
+    public @Nullable Rejection check(TermProof proof) {
+        Ballot ballot = proof.ballot();
+        List<Seal> signers = proof.votes().stream().map(Vote::seal).toList();
+        Rejection shortfall = checkMajority(ballot.shard(), ballot.electorate().generation(), signers);
+        if (shortfall == null) {
+            shortfall = checkMajority(ballot.shard(), ballot.electorate().next(), signers);
+        }
+        if (shortfall != null) {
+            return shortfall;
+        }
+        for (Vote vote : proof.votes()) {
+            Rejection rejection = check(vote.seal(), ballot.digest(membership.cluster(), vote.voice()));
+            if (rejection != null) {
+                return rejection;
+            }
+        }
+        return null;
+    }
+
+    /** A checkpoint is made on demand, so it must come from the members and keys in force now. */
+    public @Nullable Rejection check(Checkpoint checkpoint) {
+        Claim claim = checkpoint.claim();
+        return checkCurrent(claim.shard(), claim.generation(), checkpoint.seals(), claim.digest(membership.cluster()));
+    }
+
+    /** Checks that a majority of a generation in force sealed the statement, with keys in force. */
+    public @Nullable Rejection checkCurrent(int shard, int generation, List<Seal> signers, Hash statement) {
+        Rejection shortfall = checkMajority(shard, generation, signers);
+        if (shortfall != null) {
+            return shortfall;
+        }
+        if (generation < membership.settledGeneration(shard)) {
+            return Rejection.NOT_MEMBER;
+        }
+        for (Seal seal : signers) {
+            Rejection rejection = isRetired(seal) ? Rejection.RETIRED_KEY : check(seal, statement);
+            if (rejection != null) {
+                return rejection;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Rejection check(Vouch vouch) {
+        VerifyingKey authority = membership.authority(vouch.authority());
+        if (vouch.authority() < membership.authorityFloor()) {
+            return Rejection.RETIRED_KEY;
+        }
+        if (authority == null) {
+            return Rejection.UNKNOWN_AUTHORITY;
+        }
+        return authority.signed(vouch.digest(membership.cluster()), vouch.signature())
+                ? null
+                : Rejection.BAD_SIGNATURE;
+    }
+
+    /** Checks only who the signers are, not their signatures. */
+    public @Nullable Rejection checkMajority(int shard, int generation, List<Seal> signers) {
+        List<Integer> voters = membership.voters(shard, generation);
+        if (voters == null) {
+            return Rejection.UNORDERED_ROSTER;
+        }
+        Set<Integer> nodes = signers.stream().map(Seal::node).collect(Collectors.toSet());
+        boolean majority = voters.stream().filter(nodes::contains).count() >= Shards.majority(voters.size());
+        return majority && nodes.size() == signers.size() ? null : Rejection.NO_QUORUM;
+    }
+}

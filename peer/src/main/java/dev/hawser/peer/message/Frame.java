@@ -1,0 +1,141 @@
+package dev.hawser.peer.message;
+
+import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.peer.message.Message.Append;
+import dev.hawser.peer.message.Message.AskAttest;
+import dev.hawser.peer.message.Message.Attest;
+import dev.hawser.peer.message.Message.Canvass;
+import dev.hawser.peer.message.Message.Copy;
+import dev.hawser.peer.message.Message.Deltas;
+import dev.hawser.peer.message.Message.Fetch;
+import dev.hawser.peer.message.Message.Grant;
+import dev.hawser.peer.message.Message.Probe;
+import dev.hawser.peer.message.Message.Proven;
+import dev.hawser.peer.message.Message.Pull;
+import dev.hawser.peer.message.Message.Report;
+import dev.hawser.peer.message.Message.Resign;
+import dev.hawser.peer.message.Message.ShowTerm;
+import dev.hawser.peer.message.Message.Vouched;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One network write to one peer: the messages of all shards that the two share. */
+public record Frame(Hash cluster, List<Message> messages) {
+    /** Above the largest catch-up message, which holds a shard's whole window of uncommitted entries. */
+    public static final int MAX_BYTES = 16 << 20;
+    public static final int MAX_MESSAGES = 1 << 14;
+    private static final int FORMAT = 2;
+
+    public void write(WireWriter out) {
+        begin(cluster, out).list(messages, Frame::write);
+    }
+
+    static WireWriter begin(Hash cluster, WireWriter out) {
+        return cluster.write(out.u8(FORMAT));
+    }
+
+    /** Refuses a frame that holds a kind of message which this release does not know. */
+    public static Frame read(WireReader in) {
+        return read(in, () -> {
+            throw new MalformedException("unknown message");
+        });
+    }
+
+    /** Leaves out each message of a kind that this release does not know, and runs {@code unknown} for it. */
+    public static Frame read(WireReader in, Runnable unknown) {
+        WireReader.require(in.u8() == FORMAT, "unknown frame format");
+        Hash cluster = Hash.read(in);
+        FrameEntries entries = new FrameEntries(cluster);
+        int count = in.smallNumber();
+        WireReader.require(count <= MAX_MESSAGES, "list too long");
+        List<Message> messages = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            int outer = in.beginSized();
+            Message message = read(in, entries);
+            if (message == null) {
+                unknown.run();
+            } else {
+                WireReader.require(!in.hasMore(), "trailing bytes");
+                messages.add(message);
+            }
+            in.endSized(outer);
+        }
+        WireReader.require(!in.hasMore(), "trailing bytes");
+        return new Frame(cluster, messages);
+    }
+
+    static void write(Message message, WireWriter out) {
+        int start = out.beginSized();
+        writeBody(message, out);
+        out.endSized(start);
+    }
+
+    private static void writeBody(Message message, WireWriter out) {
+        switch (message) {
+            case Ack m -> m.voice().write(m.synced().write(start(0, m, out).number(m.term())))
+                    .number(m.resendAfter() + 1).bool(m.wantsProof()).number(m.echo());
+            case Append m -> start(1, m, out).number(m.term()).list(m.runs(), Run::write);
+            case ShowTerm m -> m.proof().write(start(2, m, out).number(m.sent()));
+            case Probe m -> start(3, m, out).number(m.id());
+            case Canvass m -> m.ballot().write(start(4, m, out)).optional(m.tip(), Tip::write)
+                    .optional(m.tipTerm(), TermProof::write).optional(m.basis(), TermProof::write)
+                    .number(m.directoryVersion());
+            case Grant m -> m.vote().write(m.ballot().write(start(5, m, out)));
+            case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
+            case AskAttest m -> m.claim().write(start(7, m, out));
+            case Attest m -> m.seal().write(m.claim().write(start(8, m, out)));
+            case Proven m -> m.checkpoint().write(start(9, m, out));
+            case Fetch m -> start(10, m, out).number(m.index());
+            case Copy m -> m.run().write(start(11, m, out));
+            case Pull m -> out.u8(12).number(m.after());
+            case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
+            case Vouched m -> m.vouch().write(out.u8(14));
+            case Report m -> out.u8(15).u8(m.hopsLeft()).bool(m.byMap()).bytes(m.record());
+        }
+    }
+
+    private static WireWriter start(int type, Message.ForShard message, WireWriter out) {
+        return Shards.write(message.shard(), out.u8(type));
+    }
+
+    private static @Nullable Message read(WireReader in, FrameEntries entries) {
+        return switch (in.u8()) {
+            case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
+                    in.bool(), in.number());
+            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readRun));
+            case 2 -> new ShowTerm(Shards.read(in), in.number(), TermProof.read(in));
+            case 3 -> new Probe(Shards.read(in), in.number());
+            case 4 -> new Canvass(Shards.read(in), Ballot.read(in), in.optional(Tip::read),
+                    in.optional(TermProof::read), in.optional(TermProof::read), in.number());
+            case 5 -> new Grant(Shards.read(in), Ballot.read(in), Vote.read(in));
+            case 6 -> new Resign(Shards.read(in), in.number(), in.smallNumber());
+            case 7 -> new AskAttest(Shards.read(in), Claim.read(in));
+            case 8 -> new Attest(Shards.read(in), Claim.read(in), Seal.read(in));
+            case 9 -> new Proven(Shards.read(in), Checkpoint.read(in));
+            case 10 -> new Fetch(Shards.read(in), in.number());
+            case 11 -> new Copy(Shards.read(in), entries.readRun(in));
+            case 12 -> new Pull(in.number());
+            case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
+            case 14 -> new Vouched(Vouch.read(in));
+            case 15 -> new Report(in.u8(), in.bool(), in.bytes());
+            default -> null;
+        };
+    }
+}

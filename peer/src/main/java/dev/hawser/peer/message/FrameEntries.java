@@ -1,0 +1,34 @@
+package dev.hawser.peer.message;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.wire.WireReader;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one frame's entries, and stops once they weigh more than any honest frame's, whatever their bytes. */
+final class FrameEntries implements Function<WireReader, Entry> {
+    private final Hash cluster;
+    private long weight;
+    private @Nullable Seal lastSeal;
+
+    FrameEntries(Hash cluster) {
+        this.cluster = cluster;
+    }
+
+    Run readRun(WireReader in) {
+        Run run = Run.read(in, this);
+        lastSeal = lastSeal == null ? run.seal() : run.seal().sharing(lastSeal);
+        return new Run(run.entries(), lastSeal);
+    }
+
+    @Override
+    public Entry apply(WireReader in) {
+        Entry entry = Entry.read(cluster, in);
+        weight += entry.body().weight();
+        WireReader.require(weight <= Frame.MAX_BYTES, "too many entries or events in one frame");
+        return entry;
+    }
+}

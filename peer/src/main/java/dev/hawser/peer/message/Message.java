@@ -1,0 +1,124 @@
+package dev.hawser.peer.message;
+
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.quorum.Vouch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one node says to another. Nothing here is believed until the gate has checked it. */
+public sealed interface Message {
+    /** The weight of the entries that it carries. */
+    default int entryWeight() {
+        return 0;
+    }
+
+    /** A message between replicas of one shard. */
+    sealed interface ForShard extends Message {
+        int shard();
+    }
+
+    /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
+    record Append(int shard, long term, List<Run> runs) implements ForShard {
+        @Override
+        public int entryWeight() {
+            int weight = 0;
+            for (Run run : runs) {
+                weight += run.weight();
+            }
+            return weight;
+        }
+    }
+
+    /**
+     * A term's proof, shown to anyone behind. From that term's leader, it also asks for an ack.
+     *
+     * @param sent how far the leader thinks it has sent; a receiver that has less asks for the rest
+     */
+    record ShowTerm(int shard, long sent, TermProof proof) implements ForShard {}
+
+    /**
+     * The sender's last synced entry. It counts towards a commit only if that entry is of {@code term}.
+     *
+     * @param resendAfter if not negative, asks the leader for entries: the sender is certain of its log up to here
+     * @param wantsProof asks the leader for a checkpoint
+     * @param echo the id of the {@link Probe} that this answers, or 0
+     */
+    record Ack(int shard, long term, Position synced, Voice voice, long resendAfter, boolean wantsProof, long echo)
+            implements
+                ForShard {}
+
+    /** Asks for an ack now, because a read is waiting. */
+    record Probe(int shard, long id) implements ForShard {
+        /** An id that the wire can carry, and never the 0 that means no echo. */
+        public static long idFrom(long random) {
+            return (random >>> 3) + 1;
+        }
+    }
+
+    /**
+     * Asks for a pre-vote or a vote.
+     *
+     * @param tip with {@code tipTerm}, the evidence for the ballot's last position; null for an empty log
+     * @param basis for a binding ballot, its pre-votes; otherwise the proof of the term before, unless that is
+     *     {@code tipTerm}
+     * @param directoryVersion the candidate's, if it is not sure; voters that know more refuse it
+     */
+    record Canvass(int shard, Ballot ballot, @Nullable Tip tip, @Nullable TermProof tipTerm,
+            @Nullable TermProof basis, long directoryVersion) implements ForShard {}
+
+    /** Answers a {@link Canvass}. */
+    record Grant(int shard, Ballot ballot, Vote vote) implements ForShard {}
+
+    /** The leader gives up its term, and names who should stand first, or 0. */
+    record Resign(int shard, long term, int successor) implements ForShard {}
+
+    /** Asks for a seal on a claim, to build a checkpoint. */
+    record AskAttest(int shard, Claim claim) implements ForShard {}
+
+    /** Answers an {@link AskAttest}. */
+    record Attest(int shard, Claim claim, Seal seal) implements ForShard {}
+
+    /** A checkpoint for a replica that cannot derive the commit from acks. */
+    record Proven(int shard, Checkpoint checkpoint) implements ForShard {}
+
+    /** Asks for the run that holds a committed entry, because the sender's copy is damaged. */
+    record Fetch(int shard, long index) implements ForShard {}
+
+    /** Answers a {@link Fetch}. */
+    record Copy(int shard, Run run) implements ForShard {
+        @Override
+        public int entryWeight() {
+            return run.weight();
+        }
+    }
+
+    /** Asks for directory deltas after a version, and so also announces that the sender has reached it. */
+    record Pull(long after) implements Message {}
+
+    /** Directory deltas in order. Each is checked as it is applied, against the directory before it. */
+    record Deltas(List<Delta> deltas) implements Message {
+        @Override
+        public int entryWeight() {
+            return deltas.stream().mapToInt(Delta::weight).sum();
+        }
+    }
+
+    /** The sender has been vouched for. */
+    record Vouched(Vouch vouch) implements Message {}
+
+    /**
+     * Passed from node to node towards the directory's leader: a finished move, say. It carries its own evidence.
+     *
+     * @param byMap whether its way is chosen from the directory, and not from what pulses say
+     */
+    record Report(int hopsLeft, boolean byMap, byte[] record) implements Message {}
+}

@@ -1,4 +1,0 @@
-package dev.hawser.protocol.gate;
-
-/** Who is at the other end of a link, as its certificate says. */
-public record Peer(int node, long keyRank) {}

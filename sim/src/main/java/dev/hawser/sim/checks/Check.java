@@ -1,0 +1,70 @@
+package dev.hawser.sim.checks;
+
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.Watcher;
+import dev.hawser.sim.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Watches a simulation for one promise, and throws {@link Violation} at the moment that it breaks. */
+public abstract class Check implements Watcher {
+    final World world;
+    final History history;
+    private final String name;
+
+    Check(World world, String name) {
+        this.world = world;
+        this.name = name;
+        history = world.history;
+    }
+
+    public static void installAll(World world) {
+        List.of(new OneOrder(world), new Durable(world), new OnlyProvenEntries(world), new ReadYourWrites(world),
+                new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new OldDisks(world),
+                new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
+                new Landmarks(world))
+                .forEach(world::watch);
+    }
+
+    final void require(boolean holds, Supplier<String> what) {
+        if (!holds) {
+            throw violation(what.get());
+        }
+    }
+
+    final Violation violation(String what) {
+        return new Violation(name, what);
+    }
+
+    /** A tenant that a node has served, and which must therefore exist. */
+    final Tenant tenant(String tenant) {
+        return Objects.requireNonNull(history.directory().tenant(tenant), tenant);
+    }
+
+    /** The committed entry that a token names, or null if it names none. */
+    final History.@Nullable Fact entryOf(String text, String tenant) {
+        Token token = Token.decode(text, world.cluster(), tenant(tenant).id());
+        History.Fact fact = token == null ? null : history.fact(token.position().hash());
+        return fact != null && history.isCommitted(fact) ? fact : null;
+    }
+
+    /** Counted here afresh, so that a mistake in the product's quorums cannot hide itself. */
+    static boolean isMajority(Roster roster, IntPredicate nodes) {
+        return isMajority(roster.voters(), nodes) && (!roster.joint() || isMajority(roster.incoming(), nodes));
+    }
+
+    private static boolean isMajority(List<Integer> voters, IntPredicate nodes) {
+        int margin = 0;
+        for (int voter : voters) {
+            margin += nodes.test(voter) ? 1 : -1;
+        }
+        return margin > 0;
+    }
+}

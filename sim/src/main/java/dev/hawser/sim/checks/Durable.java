@@ -1,0 +1,66 @@
+package dev.hawser.sim.checks;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.WatchedStore;
+import dev.hawser.sim.world.Words;
+import dev.hawser.sim.world.World;
+import java.util.List;
+
+/** P1: nothing is acknowledged, to a peer or a client, before it is synced, and nothing synced is lost. */
+final class Durable extends Check {
+    Durable(World world) {
+        super(world, "P1 durable");
+    }
+
+    @Override
+    public void sent(Boot from, int to, Message message) {
+        if (message instanceof Message.Ack ack && ack.synced().index() > 0) {
+            History.Fact fact = history.fact(ack.synced().hash());
+            require(fact != null && fact.wasSyncedBy(from.node()),
+                    () -> from + " acks what it has not synced: " + Words.of(ack));
+        }
+    }
+
+    /** A roster is in force from when it is appended, so the majority may be that of a later one in the same log. */
+    @Override
+    public void committed(Boot boot, History.Fact fact) {
+        List<History.Fact> log = boot.store().shadow(fact.entry.shard()).log;
+        require(log.subList((int) fact.entry.index() - 1, log.size()).stream()
+                .anyMatch(later -> isMajority(later.roster, fact::wasSyncedBy)),
+                () -> boot + " commits " + fact + ", which no majority has synced");
+    }
+
+    @Override
+    public void answered(Call call, Reply reply) {
+        if (reply instanceof Reply.Appended appended && call.request instanceof Request.Append append) {
+            require(entryOf(appended.token(), append.tenant()) != null, () -> call + " is acknowledged uncommitted");
+        }
+    }
+
+    @Override
+    public void opened(Boot boot, WatchedStore store) {
+        WatchedStore before = boot.machine.lastStore();
+        if (before == null) {
+            return;
+        }
+        before.shadows().forEach((shard, was) -> {
+            WatchedStore.Shadow now = store.shadows().getOrDefault(shard, new WatchedStore.Shadow());
+            require(now.log.size() >= was.synced
+                    && now.log.subList(0, was.synced).equals(was.log.subList(0, was.synced)),
+                    () -> boot + " had synced " + was.log.get(was.synced - 1) + ", and has lost it");
+            require(now.syncedPromise.term() >= was.syncedPromise.term(),
+                    () -> boot + " has forgotten term " + was.syncedPromise.term() + " of shard " + shard);
+            require(was.syncedPromise.blank() || !now.syncedPromise.blank(),
+                    () -> boot + " takes its undamaged copy of shard " + shard + " for lost");
+            if (now.log.size() < was.log.size()) {
+                world.reach(Landmark.UNSYNCED_ENTRY_LOST, boot);
+            }
+        });
+    }
+}

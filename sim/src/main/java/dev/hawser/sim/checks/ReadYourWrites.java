@@ -1,0 +1,128 @@
+package dev.hawser.sim.checks;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Invocation;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/** P4: every answer about a stream is the committed log, no older than the token or, without one, than the request. */
+final class ReadYourWrites extends Check {
+    ReadYourWrites(World world) {
+        super(world, "P4 read-your-writes");
+    }
+
+    @Override
+    public void answered(Call call, Reply reply) {
+        if (call.request instanceof Request.Read read && reply instanceof Reply.Page page) {
+            checkPage(call, read, page);
+            world.reach(read.token() == null ? Landmark.FRESH_READ : Landmark.TOKEN_READ, call.boot);
+        } else if (call.request instanceof Request.Feed feed && reply instanceof Reply.FeedPage page) {
+            checkFeed(call, feed, page);
+            world.reach(Landmark.FEED_READ, call.boot);
+        } else if (reply instanceof Reply.Failure failure) {
+            checkRefusal(call, failure);
+        }
+    }
+
+    @Override
+    public void returned(Invocation call, Reply reply) {
+        if (call.request instanceof Request.Read read && !(reply instanceof Reply.Failure)) {
+            checkPage(call, read, (Reply.Page) reply);
+        } else if (call.request instanceof Request.Feed feed && !(reply instanceof Reply.Failure)) {
+            checkFeed(call, feed, (Reply.FeedPage) reply);
+        }
+    }
+
+    private void checkPage(Invocation call, Request.Read read, Reply.Page page) {
+        int shard = tenant(read.tenant()).shards().shardOf(read.stream());
+        Token token = read.token() == null
+                ? null
+                : Token.decode(read.token(), world.cluster(), tenant(read.tenant()).id());
+        long since = token != null && token.shard() == shard ? token.position().index() : call.committedBefore(shard);
+        long least = history.version(read.tenant(), read.stream(), since);
+        List<StoredEvent> stream = history.stream(read.tenant(), read.stream());
+        require(page.head() >= least, () -> call + " sees version " + page.head() + ", and must see " + least);
+        require(page.head() <= stream.size(), () -> call + " sees uncommitted version " + page.head());
+
+        List<StoredEvent> seen = stream.subList(0, (int) page.head());
+        List<StoredEvent> expected = (read.backward() ? seen.reversed() : seen).stream()
+                .filter(event -> read.from() == 0
+                        || (read.backward() ? event.version() <= read.from() : event.version() >= read.from()))
+                .limit(isFull(page) ? Math.min(read.limit(), page.events().size()) : read.limit()).toList();
+        require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
+
+        History.Fact next = entryOf(page.token(), read.tenant());
+        require(seen.isEmpty() || (next != null && next.entry.index() >= seen.getLast().index()),
+                () -> call + " gives a token for less than it saw");
+    }
+
+    /** A page may end early by size, to which each event adds a little besides its data. */
+    private static boolean isFull(Reply.Page page) {
+        return page.events().stream().mapToLong(stored -> 256 + stored.event().data().length)
+                .sum() >= Limits.PAGE_BYTES;
+    }
+
+    private void checkFeed(Invocation call, Request.Feed feed, Reply.FeedPage page) {
+        List<History.Fact> log = history.log(feed.shard());
+        require(holds(feed.shard(), feed.seen(), log.size()), () -> call + " resumes a cursor of another history");
+        for (Anchor anchor : page.anchors()) {
+            require(anchor.index() == 0 || anchor.equals(log.get((int) anchor.index() - 1).entry.position().anchor()),
+                    () -> call + " gives " + anchor + ", which is not of this history");
+        }
+        require(LongStream.concat(LongStream.of(page.through()), page.events().stream().mapToLong(StoredEvent::index))
+                .allMatch(index -> index == 0 || page.anchorAt(index).fingerprint() != Anchor.UNKNOWN),
+                () -> call + " gives a cursor that is bound to no history");
+        require(page.through() >= feed.after() && page.through() <= Math.max(log.size(), feed.after()),
+                () -> call + " goes through " + page.through());
+        require(feed.waitMillis() > 0 || page.more() || page.through() >= call.committedBefore(feed.shard()),
+                () -> call + " ends at " + page.through() + ", before the commit");
+        List<StoredEvent> expected = new ArrayList<>();
+        for (long index = feed.after() + 1; index <= page.through(); index++) {
+            if (log.get((int) index - 1).entry.body() instanceof Batch batch
+                    && (feed.tenant() == null || feed.tenant().equals(batch.draft().tenant()))
+                    && (feed.stream() == null || feed.stream().equals(batch.draft().stream()))) {
+                for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
+                    expected.add(batch.stored(version, index));
+                }
+            }
+        }
+        require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
+    }
+
+    /** Whether the shard's log, up to an index, holds the entry. */
+    private boolean holds(int shard, Anchor seen, long through) {
+        return seen.index() <= through && (seen.fingerprint() == Anchor.UNKNOWN
+                || seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
+    }
+
+    private void checkRefusal(Call call, Reply.Failure failure) {
+        if (failure.code() == ErrorCode.VERSION_CONFLICT && call.request instanceof Request.Append append) {
+            int shard = tenant(append.tenant()).shards().shardOf(append.stream());
+            require(failure.version() >= history.version(append.tenant(), append.stream(), call.committedBefore(shard))
+                    && failure.version() <= history.stream(append.tenant(), append.stream()).size(),
+                    () -> call + " conflicts with version " + failure.version() + ", which was not current");
+            world.reach(Landmark.VERSION_CONFLICT, call.boot);
+        } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Read read) {
+            History.Fact named = entryOf(Objects.requireNonNull(read.token()), read.tenant());
+            require(named == null || !named.entry.body().owner().equals(tenant(read.tenant()).id()),
+                    () -> call + " has a good token refused");
+        } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Feed feed) {
+            require(!holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard())),
+                    () -> call + " has a good cursor refused");
+            world.reach(Landmark.OTHER_HISTORY_REFUSED, call.boot);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hawser.sim.faults;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.World;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps faults within the promise: only a minority of any shard's members may at once have lost their disks, have a
+ * twin, or have been removed.
+ */
+final class LossBudget {
+    private final World world;
+    private final Set<Integer> removing = new TreeSet<>();
+    /** No shard has had, or has been ordered to have, fewer members than this. */
+    private int fewestMembers;
+
+    LossBudget(World world) {
+        this.world = world;
+        fewestMembers = world.shape.replicas();
+    }
+
+    boolean mayLose(Machine machine) {
+        Set<Integer> lost = lost();
+        lost.add(machine.node);
+        return machine.isFounded() && 2 * lost.size() < fewestMembers;
+    }
+
+    /** Returns whether shards may be given so few members, and if so counts on that. */
+    boolean shrinkTo(int members) {
+        boolean allowed = 2 * lost().size() < members;
+        fewestMembers = allowed ? Math.min(fewestMembers, members) : fewestMembers;
+        return allowed;
+    }
+
+    void markRemoved(Machine machine) {
+        removing.add(machine.node);
+    }
+
+    void markSpared(Machine machine) {
+        removing.remove(machine.node);
+    }
+
+    boolean isRemoved(Machine machine) {
+        return removing.contains(machine.node);
+    }
+
+    private Set<Integer> lost() {
+        Topology topology = world.history.directory().topology();
+        Set<Integer> lost = new TreeSet<>();
+        for (Machine machine : world.machines()) {
+            review(machine);
+            boolean gone = topology.node(machine.node).removed() && topology.hostedShards(machine.node).isEmpty();
+            if (!gone && (!machine.isIntact() || isRemoved(machine))) {
+                lost.add(machine.node);
+            }
+        }
+        return lost;
+    }
+
+    /** A machine is whole again once it is sure, on disk, of every shard that it has a part in. */
+    void review(Machine machine) {
+        Boot boot = machine.boot();
+        Directory directory = world.history.directory();
+        if (!machine.isIntact() && boot != null && boot.store().isIdle()
+                && world.machines().stream().filter(other -> other.node == machine.node).count() == 1
+                && boot.engine().directory().version() == directory.version()
+                && directory.hostedShards(machine.node).stream().map(boot.engine()::replica)
+                        .allMatch(replica -> replica != null && replica.voice().standing() == Standing.SURE)) {
+            machine.markCaughtUp();
+        }
+    }
+}

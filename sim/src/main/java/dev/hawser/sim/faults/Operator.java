@@ -1,0 +1,165 @@
+package dev.hawser.sim.faults;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Keys;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Holds the authority's key, and gives orders as the command line does: again and again until they are recorded. */
+public final class Operator {
+    private static final long RETRY = 150 * MILLI;
+
+    private final World world;
+    private final Dice dice;
+    private int waiting;
+    private int lastNode;
+
+    public Operator(World world) {
+        this.world = world;
+        dice = world.dice;
+        lastNode = world.shape.nodes();
+    }
+
+    /** Whether every order has been applied or refused. */
+    public boolean isIdle() {
+        return waiting == 0;
+    }
+
+    public void order(Change... changes) {
+        order(List.of(changes), _ -> {});
+    }
+
+    public void order(List<? extends Change> changes, Consumer<Outcome> then) {
+        world.trace(() -> "operator: " + changes.stream().map(Change::summary).toList());
+        waiting++;
+        submit(new Order(Id128.random(dice), "operator", 0, List.copyOf(changes)), then);
+    }
+
+    private void submit(Order order, Consumer<Outcome> then) {
+        Outcome outcome = world.history.directory().outcome(order.id());
+        if (outcome != null) {
+            world.trace(() -> "operator: " + outcome.summary() + ": " + Objects.toString(outcome.refusal(), "done"));
+            waiting--;
+            then.accept(outcome);
+            return;
+        }
+        for (Boot boot : world.network.running()) {
+            Replica replica = boot.engine().replica(DIRECTORY);
+            // One copy at a time: each would otherwise wait in the leader's log for a majority.
+            if (replica != null && replica.takesProposals() && !boot.isPaused()
+                    && replica.chain().last().index() <= boot.engine().directory().version()) {
+                boot.engine().submit(sign(order));
+            }
+        }
+        world.scheduler.after(RETRY, () -> submit(order, then));
+    }
+
+    public byte[] sign(Order order) {
+        return order.sign(world.cluster(), authority(), world.keys.authority(authority()));
+    }
+
+    /** Gives a credential's key to {@code then} once it is in force. */
+    public void issueCredential(List<? extends Change> first, String tenant, Consumer<String> then) {
+        BearerKey key = Keys.credential(dice);
+        Change issue = new Change.IssueCredential(Credential.of(key.hash(), Access.READ_WRITE, List.of(tenant), ""));
+        order(Stream.concat(first.stream(), Stream.of(issue)).toList(),
+                outcome -> then.accept(key.text(outcome.index())));
+    }
+
+    public void createTenant(String name, int width, Consumer<String> withKey) {
+        issueCredential(List.of(new Change.CreateTenant(name, Id128.random(dice), width, 0)), name, withKey);
+    }
+
+    public void revokeCredential(String key) {
+        order(new Change.RevokeCredential(Objects.requireNonNull(BearerKey.parse(key)).hash().high()));
+    }
+
+    public void move(int shard, List<Integer> voters) {
+        order(new Change.Place(shard, topology().placement(shard).ordered(), voters));
+    }
+
+    /** Does nothing while an earlier node is still being added. */
+    public void addNode() {
+        if (lastNode == topology().nodes().size()) {
+            int node = ++lastNode;
+            order(List.of(new Change.AddNode(Keys.spec(node))),
+                    outcome -> world.addMachine(node, KeyRank.of(outcome.authority(), 1)).start());
+        }
+    }
+
+    public void rotateKeys(List<Integer> nodes) {
+        order(nodes.stream().map(node -> nextKey(node, authority())).toList(), _ -> {});
+    }
+
+    public void rotateAuthority() {
+        int next = authority() + 1;
+        List<Change> changes = new ArrayList<>();
+        changes.add(new Change.PublishAuthority(AuthorityKey.next(world.cluster(), world.keys.authority(next - 1), next,
+                world.keys.authority(next).publicKey(), new byte[0], new byte[0])));
+        topology().members().forEach(node -> changes.add(nextKey(node.id(), next)));
+        order(changes, _ -> {});
+    }
+
+    /** Retires the node's key though it has no other, which cuts it off until {@link #reenrol}. */
+    public void revokeKey(Machine machine) {
+        order(new Change.RetireKeys(machine.node, machine.signer().enrolment().rank() + 1));
+    }
+
+    /** Hands a new key straight to a node that has only retired ones. */
+    public void reenrol(Machine machine) {
+        NodeEntry entry = topology().node(machine.node);
+        if (!entry.removed() && machine.signer().enrolment().rank() < entry.keyFloor()) {
+            machine.install(nextSigner(machine.node, topology().authorityInUse()));
+        }
+    }
+
+    public Vouch vouch(Boot boot, boolean acceptLoss) {
+        world.trace(() -> "operator: " + (acceptLoss ? "accept the loss at " : "vouch for ") + boot);
+        int authority = boot.engine().directory().topology().authorities().size() - 1;
+        Vouch vouch = Vouch.sign(world.cluster(), authority, world.keys.authority(authority), boot.node(),
+                boot.engine().boot(), dice.nextLong(), acceptLoss);
+        boot.engine().vouch(vouch);
+        return vouch;
+    }
+
+    private Change nextKey(int node, int authority) {
+        return new Change.IssueKey(new IssuedKey(nextSigner(node, authority).enrolment(), List.of()));
+    }
+
+    private Signer nextSigner(int node, int authority) {
+        int epoch = topology().node(node).nextEpoch(world.machine(node).signer().enrolment().rank());
+        return world.keys.signer(node, KeyRank.of(authority, epoch));
+    }
+
+    private int authority() {
+        return topology().authorities().size() - 1;
+    }
+
+    private Topology topology() {
+        return world.history.directory().topology();
+    }
+}

@@ -1,0 +1,196 @@
+package dev.hawser.sim.faults;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Violation;
+import dev.hawser.sim.world.Watcher;
+import dev.hawser.sim.world.World;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Once faults have ended, everything must converge and serve, with no more help than the manual asks for. */
+public final class Recovery {
+    private static final long PATIENCE = 90 * SECOND;
+    private static final long LOOK_EVERY = 100 * MILLI;
+    /** How long the operator waits before vouching, so that shards which do not need it show that they do not. */
+    private static final long VOUCH_AFTER = 3 * SECOND;
+
+    private final World world;
+    private final Operator operator;
+    private final Runnable vouch;
+    private int probes;
+
+    /** {@code vouch} is run while a shard has a removed member, without whom it cannot gather everyone. */
+    public Recovery(World world, Operator operator, Runnable vouch) {
+        this.world = world;
+        this.operator = operator;
+        this.vouch = vouch;
+    }
+
+    public void run() {
+        await(this::unsettled);
+        List<String> key = new ArrayList<>();
+        String tenant = "last-tenant-" + world.scheduler.now();
+        operator.createTenant(tenant, Math.min(world.shape.shards(), Limits.TENANT_SHARDS), key::add);
+        await(() -> key.isEmpty() ? "an order is not applied" : null);
+        ShardRange range = Objects.requireNonNull(world.history.directory().tenant(tenant)).shards();
+        range.shards().forEach(shard -> serve(tenant, range, key.getFirst(), shard));
+        await(this::unsettled);
+        await(this::unreadable);
+        world.tell(Watcher::finished);
+    }
+
+    private void serve(String tenant, ShardRange range, String key, int shard) {
+        String stream = IntStream.iterate(0, i -> i + 1).mapToObj(i -> "s" + i)
+                .filter(name -> range.shardOf(name) == shard).findFirst().orElseThrow();
+        Request append = new Request.Append(key, tenant, stream, 0, List.of(Event.json("last" + ++probes, "", "1")));
+        await(() -> refusal(members(shard), append, false));
+        await(() -> refusal(members(shard), new Request.Read(key, tenant, stream, 0, 10, false, null), true));
+    }
+
+    /** Sends a request to each, and returns a refusal unless all, or any, succeed. */
+    private @Nullable String refusal(List<Boot> boots, Request request, boolean all) {
+        List<Call> calls = boots.stream().map(boot -> world.call(boot, request, _ -> {})).toList();
+        world.scheduler.runUntil(() -> calls.stream().allMatch(call -> call.reply() != null), 5 * SECOND);
+        List<Call> failed = calls.stream().filter(call -> call.reply() == null || call.reply() instanceof Reply.Failure)
+                .toList();
+        return calls.isEmpty() || failed.size() >= (all ? 1 : calls.size())
+                ? "not served: " + failed.stream().map(call -> call + " gives " + call.reply()).toList()
+                : null;
+    }
+
+    private void await(Supplier<@Nullable String> problem) {
+        long start = world.scheduler.now();
+        long vouchAt = start + VOUCH_AFTER;
+        for (String found = problem.get(); found != null; found = problem.get()) {
+            if (world.scheduler.now() - start > PATIENCE) {
+                throw new Violation("progress", found);
+            }
+            List.copyOf(world.machines()).forEach(this::tend);
+            if (world.scheduler.now() >= vouchAt && hasRemovedMember()) {
+                vouchAt = world.scheduler.now() + VOUCH_AFTER;
+                vouch.run();
+            }
+            world.scheduler.run(LOOK_EVERY);
+        }
+    }
+
+    private void tend(Machine machine) {
+        operator.reenrol(machine);
+        Boot boot = machine.boot();
+        if (boot != null && boot.store().health() == Store.Health.FAILED) {
+            machine.kill();
+        }
+        // A sync that was set to fail may do so during a start, once.
+        machine.start();
+        if (machine.start() == null) {
+            if (!machine.isRotten()) {
+                throw new Violation("progress", machine + " refuses to start on an undamaged disk");
+            }
+            machine.wipe();
+        }
+    }
+
+    private boolean hasRemovedMember() {
+        Topology topology = world.history.directory().topology();
+        return topology.nodes().stream()
+                .anyMatch(node -> node.removed() && !topology.hostedShards(node.id()).isEmpty());
+    }
+
+    private List<Boot> members(int shard) {
+        List<Integer> voters = world.history.directory().topology().placement(shard).target();
+        return world.network.running().stream().filter(boot -> voters.contains(boot.node())).toList();
+    }
+
+    /** What keeps the cluster from being at rest, or null. */
+    public @Nullable String unsettled() {
+        Directory directory = world.history.directory();
+        Topology topology = directory.topology();
+        if (!operator.isIdle()) {
+            return "an order is not applied";
+        }
+        for (NodeEntry node : topology.members()) {
+            Boot boot = world.machine(node.id()).boot();
+            if (boot == null || boot.store().health() != Store.Health.OK) {
+                return "node " + node.id() + " is not running on a working disk";
+            }
+            if (boot.engine().directory().version() < world.history.log(DIRECTORY).size()) {
+                return boot + " is behind on the directory";
+            }
+            if (boot.engine().signer().enrolment().rank() != node.keyFloor() || node.newestRank() > node.keyFloor()) {
+                return boot + " has not finished changing its key";
+            }
+            for (int shard = DIRECTORY; shard < topology.shardCount(); shard++) {
+                String problem = unsettled(boot, shard, topology.placement(shard));
+                if (problem != null) {
+                    return "shard " + shard + " at " + boot + " " + problem;
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable String unsettled(Boot boot, int shard, Placement placement) {
+        Replica replica = boot.engine().replica(shard);
+        if (placement.moving()) {
+            return "is still moving";
+        }
+        if (replica == null || !placement.hosts(boot.node())) {
+            return (replica != null) == placement.hosts(boot.node()) ? null : "is not where the directory says";
+        }
+        if (replica.voice().standing() != Standing.SURE || !replica.isLed()) {
+            return "is not sure and led";
+        }
+        int length = world.history.log(shard).size();
+        if (replica.chain().committed().index() != length || replica.chain().last().index() != length) {
+            return "has not converged";
+        }
+        return replica.chain().roster().members().stream()
+                .allMatch(seat -> seat.keyFloor() == world.history.directory().keyFloor(seat.node()))
+                        ? null
+                        : "has not retired a key";
+    }
+
+    /** Reads every committed entry back from every replica. Damage must be repaired without being asked for. */
+    private @Nullable String unreadable() {
+        for (int shard = DIRECTORY; shard < world.shape.shards(); shard++) {
+            for (Boot boot : members(shard)) {
+                for (History.Fact fact : world.history.log(shard)) {
+                    try {
+                        Entry stored = boot.store().entry(shard, fact.entry.index());
+                        if (stored == null || !stored.hash().equals(fact.entry.hash())) {
+                            return boot + " does not hold " + fact;
+                        }
+                    } catch (DamagedException damage) {
+                        return boot + " has not repaired " + fact;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,169 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.records.Change;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
+class CutOffTest {
+    private static final long GRACE = 10 * SECOND;
+    private static final Shape SHAPE = shape(5);
+
+    private static Shape shape(int nodes) {
+        Shape plain = Shape.plain(nodes, 5, 1);
+        return new Shape(nodes, 5, 1, plain.linkNanos(), plain.syncNanos(), plain.roomFrames(), GRACE / MILLI, false,
+                false, false);
+    }
+
+    @Test
+    void aMinorityStopsServingAKeyThatWasRevokedWithoutIt() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.isolate(s.d, s.e);
+            s.run(GRACE / 2);
+            assertInstanceOf(Reply.Page.class, s.ask(s.e, s.newRead(token)));
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE);
+            for (Machine node : List.of(s.d, s.e)) {
+                assertRefused(s.ask(node, s.newRead(token)), ErrorCode.UNAVAILABLE);
+                assertRefused(s.ask(node, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 1, 1)),
+                        ErrorCode.UNAVAILABLE);
+            }
+            s.network.heal();
+            s.settle();
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void withTheDefaultGraceAMinorityAndAFrozenNodeStopWithinThirtySeconds() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.e.boot().pause(true);
+            s.isolate(s.d, s.e);
+            s.run(20 * SECOND);
+            assertInstanceOf(Reply.Page.class, s.ask(s.d, s.newRead(token)));
+            s.run(9 * SECOND);
+            s.e.boot().pause(false);
+            for (Machine node : List.of(s.d, s.e)) {
+                assertRefused(s.ask(node, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            }
+            s.never(5 * SECOND, "either is current",
+                    () -> s.d.boot().engine().isCurrent() || s.e.boot().engine().isCurrent());
+        });
+    }
+
+    @Test
+    void aNodeThatHearsItsPeersButGetsNoOrdersStopsToo() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            Machine deaf = s.e.boot().leads(Shards.DIRECTORY) ? s.d : s.e;
+            s.dam((_, to, message) -> to == deaf.node && (message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard bound && bound.shard() == Shards.DIRECTORY)));
+            s.operator.revokeCredential(s.key);
+            s.run(30 * SECOND);
+            assertRefused(s.ask(deaf, s.newRead(token)), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aNodeThatKnowsItsKeyIsRetiredServesNothing() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.operator.order(Change.RemoveNode.byForce(s.e.node));
+            s.run(SECOND);
+            s.assume(s.e.boot().engine().directory().topology().node(s.e.node).removed());
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+
+            s.d.boot().engine().learnKeyFloor(s.d.signer().enrolment().rank() + 1);
+            s.run(200 * MILLI);
+            assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            s.d.kill();
+            s.d.start();
+        });
+    }
+
+    @Test
+    void timeSpentFrozenCountsTowardsTheGrace() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.e.boot().pause(true);
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE - SECOND);
+            s.e.boot().pause(false);
+            s.run(SECOND + 100 * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aNodeThatIsBackServesOnlyOnceItHasTheOrdersThatItMissed() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            s.run(GRACE + SECOND);
+            Stage.Dam orders = s.dam((_, to, message) -> to == s.e.node && (message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard bound && bound.shard() == Shards.DIRECTORY)));
+            s.network.heal();
+            for (int i = 0; i < 100; i++) {
+                s.run(GRACE / 200);
+                assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            }
+            orders.remove();
+            s.settle();
+            s.run(100 * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAUTHENTICATED);
+        });
+    }
+
+    @Test
+    void aNodeWithNoShardsIsNotKeptInTouchByPeersThatAreCutOffWithIt() {
+        Stage.play(1, shape(11), s -> {
+            Machine spare = s.nodes.stream().filter(node -> s.replica(node) == null
+                    && node.boot().engine().replica(Shards.DIRECTORY) == null).findAny().orElseThrow();
+            Request locate = new Request.Locate(s.key, Stage.TENANT);
+            assertInstanceOf(Reply.Located.class, s.ask(spare, locate));
+            int peer = spare.boot().engine().directory().peersOf(spare.node).keySet().iterator().next();
+            s.isolate(spare, s.world.machine(peer));
+            s.run(2 * GRACE);
+            assertRefused(s.ask(spare, locate), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aDirectoryWithoutALeaderStopsNoTokenRead() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            Stage.Dam directory = s.dam((_, _, message) -> message instanceof Message.ForShard bound
+                    && bound.shard() == Shards.DIRECTORY);
+            s.nodes.stream().filter(node -> node.boot().engine().replica(Shards.DIRECTORY).leads()).toList()
+                    .forEach(Machine::kill);
+            s.run(2 * GRACE);
+            assertEquals(4, s.nodes.stream().filter(node -> node.boot() != null)
+                    .filter(node -> s.ask(node, s.newRead(token)) instanceof Reply.Page).count());
+            directory.remove();
+        });
+    }
+}

@@ -1,0 +1,357 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.scenarios.Stage.STREAM;
+import static dev.hawser.sim.scenarios.Stage.TENANT;
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.scenarios.Stage.ids;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.sim.Simulation;
+import dev.hawser.sim.hostile.Injector;
+import dev.hawser.sim.hostile.Liar;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Each forgery is counted under its own reason and its sender, and changes no field of any replica. */
+class HostilePeerTest {
+    /** The next entry of shard 0, as {@code sealer} would make it. */
+    private static Run next(Stage s, Signer sealer) {
+        return s.forger.run(sealer, 0, s.last(s.a).term(), s.last(s.a), s.forger.batch(TENANT, STREAM));
+    }
+
+    private static Message append(Run run) {
+        return new Message.Append(run.shard(), run.first().term(), List.of(run));
+    }
+
+    private static Message ack(Stage s, Machine from, Position synced) {
+        return new Message.Ack(0, s.last(s.a).term(), synced, s.replica(from).voice(), -1, false, 0);
+    }
+
+    @Test
+    void theSameEntryWithNothingWrongIsAccepted() {
+        Stage.play(s -> {
+            Run run = next(s, s.a.signer());
+            s.world.history.tolerate(run.first());
+            s.isolate(s.b);
+            s.deliver(s.a, s.b, append(run));
+            s.until("B takes it", () -> s.last(s.b).equals(run.last().position()));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aWrongSignature() {
+        Stage.play(s -> {
+            Run run = next(s, s.a.signer());
+            Signer unenrolled = new Signer(s.world.cluster(), s.a.signer().enrolment(), s.world.keys.fresh());
+            SigningKey own = s.world.keys.fresh();
+            Signer selfEnrolled = new Signer(s.world.cluster(),
+                    Enrolment.issue(s.world.cluster(), own, s.a.node, KeyRank.of(0, 1), own.publicKey()), own);
+            for (Seal seal : List.of(s.a.signer().seal(Hash.ZERO), unenrolled.seal(run.last().hash()),
+                    selfEnrolled.seal(run.last().hash()))) {
+                s.assertRejected(Rejection.BAD_SIGNATURE, s.a.signer(), s.b, append(new Run(run.entries(), seal)));
+            }
+        });
+    }
+
+    @Test
+    void aWrongCluster() {
+        Stage.play(s -> s.assertRejected(Rejection.WRONG_CLUSTER, s.a.signer(), s.b,
+                s.network.encode(new Frame(Hash.ZERO, List.of(append(next(s, s.a.signer())))))));
+    }
+
+    @Test
+    void aWrongShard() {
+        Stage.play(5, 2, s -> {
+            s.operator.createTenant("neighbour", 1, _ -> {});
+            s.settle();
+            Position end = s.last(s.a);
+            Batch ours = s.forger.batch(TENANT, STREAM);
+            s.assertRejected(Rejection.WRONG_SHARD, s.a.signer(), s.b,
+                    new Message.Append(0, end.term(), List.of(s.forger.run(s.a.signer(), 1, end.term(), end, ours))));
+            s.assertRejected(Rejection.WRONG_SHARD, s.a.signer(), s.b,
+                    append(s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch("neighbour", STREAM))));
+            s.assertRejected(Rejection.MISROUTED, s.a.signer(), s.b,
+                    append(s.forger.run(s.a.signer(), 2, end.term(), end, ours)));
+        });
+    }
+
+    @Test
+    void aWrongTerm() {
+        Stage.play(s -> {
+            Position end = s.last(s.a);
+            Batch batch = s.forger.batch(TENANT, STREAM);
+            Run later = s.forger.run(s.a.signer(), 0, end.term() + 1, end, batch);
+            s.assertRejected(Rejection.UNPROVEN_TERM, s.a.signer(), s.b, append(later));
+            s.assertRejected(Rejection.UNPROVEN_TERM, s.a.signer(), s.b,
+                    new Message.Append(0, end.term(), List.of(later)));
+
+            s.a.kill();
+            s.commit();
+            s.assertRejected(Rejection.STALE_TERM, s.a.signer(), s.c,
+                    append(s.forger.run(s.a.signer(), 0, end.term(), end, batch)));
+        });
+    }
+
+    @Test
+    void aWrongLink() {
+        Stage.play(s -> {
+            Position end = s.last(s.a);
+            Batch batch = s.forger.batch(TENANT, STREAM);
+            Run astray = s.forger.run(s.a.signer(), 0, end.term(), new Position(end.term(), end.index(), Hash.ZERO),
+                    batch);
+            s.assertRejected(Rejection.BROKEN_CHAIN, s.a.signer(), s.b, append(astray));
+            // The seal is on the second entry, which does not link to the first.
+            Run second = s.forger.run(s.a.signer(), 0, end.term(), astray.last().position(), batch);
+            s.assertRejected(Rejection.BROKEN_CHAIN, s.a.signer(), s.b,
+                    append(new Run(List.of(next(s, s.a.signer()).first(), second.first()), second.seal())));
+        });
+    }
+
+    @Test
+    void aWrongAckIndexOrHash() {
+        Stage.play(s -> {
+            s.dam(Message.Append.class, s.c, s.d, s.e);
+            Call x = s.send(s.a, s.newAppend());
+            s.run(50 * MILLI);
+            Position pending = s.last(s.a);
+            Message wrongHash = ack(s, s.c, new Position(pending.term(), pending.index(), s.last(s.c).hash()));
+            s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.a, wrongHash);
+            s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.b, wrongHash);
+            s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.a,
+                    ack(s, s.c, new Position(pending.term(), 1_000_000_000, pending.hash())));
+            s.never(200 * MILLI, "two replicas and a lie commit", () -> x.reply() != null);
+        });
+    }
+
+    @Test
+    void anAckFromAnIncarnationWithoutTheSeatDoesNotCount() {
+        Stage.play(s -> {
+            s.dam(Message.Append.class, s.d, s.e);
+            Stage.Dam acks = s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack);
+            Call x = s.send(s.a, s.newAppend());
+            s.run(50 * MILLI);
+            Voice twin = new Voice(s.replica(s.c).voice().nonce() + 1, Standing.SURE);
+            s.deliver(s.c, s.a, new Message.Ack(0, s.last(s.a).term(), s.last(s.a), twin, -1, false, 0));
+            s.never(100 * MILLI, "the twin's ack counts", () -> x.reply() != null);
+            acks.release();
+            assertInstanceOf(Reply.Appended.class, s.await(x));
+        });
+    }
+
+    @Test
+    void aWrongLastPosition() {
+        Stage.play(s -> {
+            Position end = s.last(s.e);
+            Ballot ballot = new Ballot(0, end.term() + 1, false, s.e.node, 1,
+                    new Position(end.term(), end.index() + 1, end.hash()), new Electorate(0, 0));
+            s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b,
+                    new Message.Canvass(0, ballot, null, null, null, 0));
+            s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b, new Message.Canvass(0, ballot,
+                    s.e.boot().store().run(0, end.index()).tip(), s.replica(s.e).promise().proof(), null, 0));
+        });
+    }
+
+    @Test
+    void anUnderstatedAnswerDoesNotMakeAStaleReadFresh() {
+        Stage.play(s -> {
+            Position stale = s.last(s.e);
+            Stage.Dam probes = s.dam((from, to, message) -> message instanceof Message.ForShard
+                    && ids(s.d, s.e).contains(to) != ids(s.d, s.e).contains(from.node()));
+            s.commit(s.a);
+            Call read = s.send(s.e, s.newRead(null));
+            s.run(5 * MILLI);
+            long id = probes.held.stream().filter(each -> each.from().equals(s.e.boot())).map(Stage.Dam.Held::message)
+                    .filter(Message.Probe.class::isInstance).mapToLong(probe -> ((Message.Probe) probe).id()).max()
+                    .orElseThrow();
+            s.deliver(s.c, s.e,
+                    new Message.Ack(0, stale.term(), new Position(stale.term(), stale.index(), s.last(s.c).hash()),
+                            s.replica(s.c).voice(), -1, false, id));
+            assertRefused(s.await(read), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void anyHostGetsNothingFromNoiseOrReplays() {
+        Stage.play(s -> {
+            for (int i = 0; i < 200; i++) {
+                byte[] noise = new byte[i];
+                s.world.dice.nextBytes(noise);
+                s.assertRejected(Rejection.MALFORMED, s.a.signer(), s.b, noise);
+            }
+            Position end = s.last(s.a);
+            for (int round = 0; round < 3; round++) {
+                List.copyOf(s.network.recordings()).forEach(s.network::replay);
+                s.run(SECOND);
+            }
+            s.nodes.forEach(node -> assertEquals(end, s.last(node)));
+            assertTrue(s.anyLeads(s.a));
+        });
+    }
+
+    @Test
+    void aMembersKeyGivesNoTermCommitOrRosterOnItsWordAlone() {
+        Stage.play(6, 1, s -> {
+            Position end = s.last(s.a);
+            Roster roster = s.replica(s.a).chain().roster();
+            Signer liar = s.e.signer();
+            s.assertRejected(Rejection.NOT_LEADER, liar, s.b, append(next(s, liar)));
+            s.assertRejected(Rejection.NOT_LEADER, s.a.signer(), s.b, append(next(s, liar)));
+            s.assertRejected(Rejection.NOT_LEADER, liar, s.b, new Message.Resign(0, end.term(), s.b.node));
+
+            Ballot ballot = new Ballot(0, end.term() + 1, true, s.e.node, 1, end, roster.electorate());
+            Claim claim = new Claim(0, end, 0);
+            Seal seal = liar.seal(claim.digest(s.world.cluster()));
+            for (int copies : List.of(1, 3)) {
+                s.assertRejected(Rejection.NO_QUORUM, liar, s.b,
+                        new Message.ShowTerm(0, 0, s.forger.proof(ballot, roster, Collections.nCopies(copies, liar))));
+                s.assertRejected(Rejection.NO_QUORUM, liar, s.b,
+                        new Message.Proven(0, new Checkpoint(claim, Collections.nCopies(copies, seal))));
+            }
+
+            Control coup = new Control(Roster.founding(ids(s.a)), 0, s.replica(s.a).promise().proof());
+            s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
+                    append(s.forger.run(s.a.signer(), 0, end.term(), end, coup)));
+            s.assertRejected(Rejection.BAD_SIGNATURE, liar, s.b,
+                    new Message.Vouched(Vouch.sign(s.world.cluster(), 0, liar.key(), s.e.node, 1, 2, false)));
+
+            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(Change.RemoveNode.byForce(s.a.node)));
+            byte[] record = order.sign(s.world.cluster(), 0, liar.key());
+            s.nodes.forEach(node -> node.boot().engine().submit(record));
+            s.never(2 * SECOND, "a member's key gives an order",
+                    () -> s.world.history.directory().outcome(order.id()) != null);
+        });
+    }
+
+    @Test
+    void aMembersKeyReachesNoOtherShard() {
+        Stage.play(6, 1, s -> {
+            Signer outsider = s.nodes.get(5).signer();
+            for (Message message : List.of(new Message.Fetch(0, 1), new Message.Probe(0, 1), append(next(s, outsider)),
+                    new Message.Ack(0, s.last(s.a).term(), s.last(s.a), new Voice(1, Standing.SURE), 0, true, 0))) {
+                s.assertRejected(Rejection.NOT_MEMBER, outsider, s.a, message);
+            }
+        });
+    }
+
+    @Test
+    void aCopyUnderAnotherMembersSealRepairsNothing() {
+        Stage.play(s -> {
+            Request.Append victim = s.newAppend();
+            s.commit(s.nodes, victim);
+            Run run = s.a.boot().store().run(0, s.last(s.a).index());
+            for (int i = 0; i < 10; i++) {
+                s.commit(s.nodes, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+            Stage.Dam copies = s.dam(Message.Copy.class, s.b);
+            s.flipBits(s.b, Spot.find(s.b, victim));
+            assertRefused(s.ask(s.b, s.newRead(null)), ErrorCode.UNAVAILABLE);
+            s.until("B asks for a copy", () -> !copies.held.isEmpty());
+
+            s.deliver(s.e, s.b, new Message.Copy(0, new Run(run.entries(), s.e.signer().seal(run.last().hash()))));
+            s.until("it is rejected",
+                    () -> s.b.boot().engine().counters().rejections().total(Rejection.NOT_LEADER) == 1);
+            assertEquals(0, s.world.timesReached(Landmark.ENTRY_REPAIRED));
+            copies.release();
+            s.untilReached(Landmark.ENTRY_REPAIRED);
+        });
+    }
+
+    @Test
+    void aLeaderThatSignsTwoEntriesForOnePlaceIsDroppedWithEvidence() {
+        Stage.play(s -> {
+            Run second = next(s, s.a.signer());
+            s.commit(s.a);
+            s.settle();
+            Position end = s.last(s.b);
+            assertEquals(Rejection.EQUIVOCATION, new Injector(s.world, s.b.boot())
+                    .inject(Stage.peer(s.a.signer()), s.forger.frame(append(second)), () -> "a second entry")
+                    .rejection());
+            s.until("there is an alarm", () -> s.b.boot().alarms().stream()
+                    .anyMatch(alarm -> alarm.contains("node " + s.a.node + " signed two entries")
+                            && alarm.contains("Evidence")));
+            s.commit(s.a);
+            s.run(SECOND);
+            assertEquals(end, s.last(s.b));
+
+            // What the alarm tells the operator to do.
+            s.operator.revokeKey(s.a);
+        });
+    }
+
+    @Test
+    void aMemberThatLiesInEveryFieldOfEveryMessageBreaksNoPromise() {
+        Liar.Tally tally = new Liar.Tally();
+        for (int seed = 1; seed <= 25; seed++) {
+            Throwable failure = Simulation.runHostile(seed, null, tally).failure();
+            if (failure != null) {
+                throw new AssertionError("replay it with sim/run --hostile --trace " + seed, failure);
+            }
+        }
+        for (Class<?> type : Stream.of(Message.class.getDeclaredClasses()).filter(Class::isRecord).toList()) {
+            for (var field : type.getRecordComponents()) {
+                String name = type.getSimpleName() + "." + field.getName();
+                assertTrue(tally.fields.stream().anyMatch(lie -> lie.startsWith(name)), "a lie in " + name);
+            }
+        }
+        // These two need a leader that signs a second history.
+        Set<Rejection> missed = EnumSet.complementOf(EnumSet.of(Rejection.CONFLICT, Rejection.EQUIVOCATION));
+        missed.removeAll(tally.rejected.keySet());
+        assertEquals(Set.of(), missed);
+    }
+
+    @Test
+    void copiesOfOneReportLengthenTheDirectoryOnce() {
+        Stage.play(6, 1, s -> {
+            Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
+            Machine liar = leader.equals(s.a) ? s.b : s.a;
+            long version = leader.boot().engine().directory().version();
+            Seal seal = liar.signer().seal(Reports.absenceDigest(s.world.cluster(), s.c.node, version));
+            for (int copy = 0; copy < 1000; copy++) {
+                s.deliver(liar, leader, new Message.Report(0, false, Reports.absence(s.c.node, version, seal)));
+            }
+            s.run(2 * SECOND);
+            assertEquals(version + 1, leader.boot().engine().directory().version());
+        });
+    }
+}

@@ -1,0 +1,109 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A node holds only so many uncommitted entries from one sender, about 500 here, and that stops no honest shard. */
+class LongTailsTest {
+    private static final int AT_ONCE = 25;
+
+    @Test
+    void entriesThatNeverCommitStopAtTheSendersRationAndHoldUpNoOtherLeader() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            floodB(s, 1500);
+            long tail = s.last(s.b).index() - s.committed(s.b);
+            assertTrue(tail > 400 && tail < 550, "B took " + tail);
+            assertTrue(
+                    s.b.boot().alarms().stream().anyMatch(alarm -> alarm.startsWith("node " + s.a.node + " has sent")));
+
+            s.isolate(s.b);
+            s.a.kill();
+            IntStream.range(0, 50).forEach(_ -> s.commit(s.c, s.d, s.e));
+            s.network.heal();
+            long goal = s.committed(s.leader(List.of(s.c, s.d, s.e)));
+            s.until("B catches up", () -> s.committed(s.b) >= goal);
+        });
+    }
+
+    /** A says nothing more about the shard, except to give B entries that nobody else has. */
+    private static void floodB(Stage s, int entries) {
+        s.dam((from, _, message) -> from.machine.equals(s.a) && message instanceof Message.ForShard bound
+                && bound.shard() == 0);
+        for (int sent = 0; sent < entries; sent += AT_ONCE) {
+            List<Run> runs = new ArrayList<>();
+            for (Position end = s.last(s.b); runs.size() < AT_ONCE; end = runs.getLast().last().position()) {
+                runs.add(s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM)));
+                s.world.history.tolerate(runs.getLast().first());
+            }
+            s.deliver(s.a, s.b, new Message.Append(0, s.last(s.b).term(), runs));
+            s.run(15 * MILLI);
+        }
+    }
+
+    @Test
+    void aNeededMemberTakesABacklogOfSeveralRationsThatCanBeProvedOnTheWay() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.isolate(s.c);
+            commit(s, s.key, Stage.TENANT, 1500, 8);
+            s.d.kill();
+            s.e.kill();
+            s.network.heal();
+            s.commit(s.a, s.b, s.c);
+        });
+    }
+
+    /** Only A has them, from an earlier term, so nothing commits on B or C before a whole backlog has arrived. */
+    @Test
+    void backlogsThatCannotBeProvedAndDoNotFitTogetherGoInTurn() {
+        int shards = 24;
+        Stage.play(1, Shape.plain(5, 5, shards), s -> {
+            Map<String, String> keys = new TreeMap<>();
+            IntStream.range(0, shards).mapToObj(n -> "t" + n)
+                    .forEach(tenant -> s.operator.createTenant(tenant, 1, key -> keys.put(tenant, key)));
+            s.until("the tenants exist", () -> keys.size() == shards);
+            s.settle();
+            s.isolate(s.b, s.c);
+            s.run(3 * SECOND);
+            // In rounds, since shards are copied in the order of their entries' times.
+            for (int round = 0; round < 3; round++) {
+                keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, 10_000));
+            }
+            s.d.kill();
+            s.e.kill();
+            s.run(3 * SECOND);
+            s.network.heal();
+            s.until("every shard takes appends", () -> IntStream.range(0, shards)
+                    .allMatch(shard -> Stream.of(s.a, s.b, s.c)
+                            .anyMatch(node -> node.boot().engine().replica(shard).takesProposals())));
+        });
+    }
+
+    private static void commit(Stage s, String key, String tenant, int entries, int bytes) {
+        int shard = s.world.history.directory().tenant(tenant).shards().shardOf(Stage.STREAM);
+        Machine leader = s.nodes.stream().filter(node -> node.boot().engine().replica(shard).takesProposals())
+                .findFirst().orElseThrow();
+        for (int sent = 0; sent < entries; sent += AT_ONCE) {
+            Stream.generate(() -> s.send(leader, new Request.Append(key, tenant, Stage.STREAM,
+                    Request.Append.ANY_VERSION, s.newAppend(Request.Append.ANY_VERSION, bytes).events())))
+                    .limit(AT_ONCE).toList()
+                    .forEach(call -> assertInstanceOf(Reply.Appended.class, s.await(call)));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.hawser.storage.catalog;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas and notes that the log holds. New writes and replayed ones change it through the same methods. */
+public final class Catalog {
+    private static final int SAMPLES_PER_SEGMENT = 32;
+
+    /** The catalog after all records below {@code address}, which is the start of a group. */
+    public record Image(long address, int nextIncarnation, List<StoredReplica.Image> replicas, List<Long> notes,
+            Census.Image census) {
+        public static Image empty(StoreSettings settings) {
+            return new Image(0, 1, List.of(), List.of(),
+                    new Census.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, new int[0]));
+        }
+
+        /** False only for incarnations that had been dropped by then. */
+        IntPredicate mayBeLive() {
+            BitSet live = new BitSet();
+            replicas.forEach(replica -> live.set(replica.incarnation()));
+            int next = nextIncarnation;
+            return incarnation -> incarnation >= next || live.get(incarnation);
+        }
+
+        void write(WireWriter out) {
+            out.number(address).number(nextIncarnation).list(replicas, StoredReplica.Image::write);
+            census.write(out.list(notes, (note, to) -> to.number(note)));
+        }
+
+        static Image read(WireReader in) {
+            return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, StoredReplica.Image::read),
+                    in.list(Integer.MAX_VALUE, WireReader::number), Census.Image.read(in));
+        }
+    }
+
+    public final Hash cluster;
+    public final Census census;
+    /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
+    private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
+    /** Their addresses. */
+    private final List<Long> notes;
+    private int nextIncarnation;
+
+    public Catalog(Hash cluster, Image image) {
+        this.cluster = cluster;
+        census = new Census(image.census);
+        notes = new ArrayList<>(image.notes);
+        nextIncarnation = image.nextIncarnation;
+        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica)));
+    }
+
+    public synchronized Image image(long address) {
+        return new Image(address, nextIncarnation, replicas().stream().map(StoredReplica::image).toList(),
+                new ArrayList<>(notes), census.image());
+    }
+
+    @Nullable
+    public StoredReplica replica(int shard) {
+        AtomicReferenceArray<@Nullable StoredReplica> all = replicas;
+        return Shards.ordinal(shard) < all.length() ? all.get(Shards.ordinal(shard)) : null;
+    }
+
+    public Collection<StoredReplica> replicas() {
+        List<StoredReplica> present = new ArrayList<>();
+        for (int shard = Shards.DIRECTORY; Shards.ordinal(shard) < replicas.length(); shard++) {
+            StoredReplica replica = replica(shard);
+            if (replica != null) {
+                present.add(replica);
+            }
+        }
+        return present;
+    }
+
+    private void put(int shard, @Nullable StoredReplica replica) {
+        if (Shards.ordinal(shard) >= replicas.length()) {
+            AtomicReferenceArray<@Nullable StoredReplica> larger = new AtomicReferenceArray<>(
+                    Integer.highestOneBit(Shards.ordinal(shard)) * 2);
+            replicas().forEach(each -> larger.set(Shards.ordinal(each.shard), each));
+            replicas = larger;
+        }
+        replicas.set(Shards.ordinal(shard), replica);
+    }
+
+    public StoredReplica findOrCreate(int shard) {
+        StoredReplica replica = replica(shard);
+        return replica != null ? replica : adopt(shard, nextIncarnation);
+    }
+
+    /** The replica that a record names. It replaces an older one, whose drop must have been lost. */
+    public StoredReplica adopt(int shard, int incarnation) {
+        StoredReplica replica = replica(shard);
+        if (replica == null || replica.incarnation != incarnation) {
+            replica = StoredReplica.empty(cluster, shard, incarnation);
+            put(shard, replica);
+            nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
+        }
+        return replica;
+    }
+
+    public void drop(int shard) {
+        put(shard, null);
+    }
+
+    /** {@code end} is the address after the run's record. */
+    public void add(StoredReplica replica, RunSummary run, long end) {
+        int firstSample = census.count();
+        replica.add(new StoredReplica.Pending(run, firstSample, census.claim(end, replica.incarnation)),
+                census::replaced);
+    }
+
+    public void lostData() {
+        replicas().forEach(StoredReplica::lostData);
+    }
+
+    public synchronized int noteCount() {
+        return notes.size();
+    }
+
+    public synchronized long noteAddress(int number) {
+        return notes.get(number);
+    }
+
+    /** A note takes the place of those from its number on. One that would leave a gap is ignored. */
+    public synchronized void putNote(long number, long address) {
+        if (number <= notes.size()) {
+            dropNotesFrom((int) number);
+            notes.add(address);
+        }
+    }
+
+    public synchronized void dropNotesFrom(int number) {
+        notes.subList(number, notes.size()).clear();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.hawser.storage.catalog;
+
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.Index;
+import dev.hawser.storage.index.IndexFiles;
+import dev.hawser.storage.index.Memtable;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.index.TableLayout;
+import dev.hawser.storage.log.LogFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the index's files and the snapshot in step with the log. The recorder hands over; one task does the I/O. */
+public final class Indexer {
+    /** There is no image for a memtable that filled during a replay. */
+    private record Frozen(Memtable memtable, Catalog.@Nullable Image image) {}
+
+    public final Index index;
+    private final Disk disk;
+    private final LogFiles log;
+    private final IndexFiles files;
+    private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
+    /** The moment that the index files add up to, if any. */
+    private Catalog.@Nullable Image covered;
+    private boolean snapshotIsStale;
+    private List<TableLayout> snapshotTables = List.of();
+    private IntPredicate mayBeLive = _ -> true;
+    private volatile long snapshotAddress;
+    private volatile boolean writing;
+
+    public Indexer(Disk disk, LogFiles log, DiskState state, StoreSettings settings) {
+        this.disk = disk;
+        this.log = log;
+        index = new Index(settings.memtableEvents());
+        files = new IndexFiles(disk, state, index, log.identity().secret(), settings);
+    }
+
+    public void load(Snapshot snapshot, long checkBytes) throws IOException {
+        files.load(snapshot.tables(), checkBytes);
+        covered = snapshot.catalog();
+        adopt(snapshot);
+    }
+
+    private void adopt(Snapshot snapshot) {
+        snapshotTables = snapshot.tables();
+        mayBeLive = snapshot.catalog().mayBeLive();
+        snapshotAddress = snapshot.catalog().address();
+    }
+
+    /** Starts a new memtable. {@code image} is the catalog as of the last row of the old one. */
+    public void freeze(@Nullable RunSummary next, Catalog.@Nullable Image image) {
+        frozen.add(new Frozen(index.freeze(next), image));
+    }
+
+    public boolean hasFrozen() {
+        return !frozen.isEmpty();
+    }
+
+    /** Whether the oldest frozen memtable is yet to be begun, which the next sync may allow. */
+    public boolean awaitsSync() {
+        return hasFrozen() && !writing;
+    }
+
+    /** A restart replays nothing below this. */
+    public long snapshotAddress() {
+        return snapshotAddress;
+    }
+
+    /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
+    public boolean persistStep(long synced, BooleanSupplier mayStep) throws IOException {
+        if (snapshotIsStale && covered != null) {
+            Snapshot snapshot = new Snapshot(covered, files.layouts(), log.inventory(covered.address()));
+            snapshot.save(disk, log.identity());
+            snapshotIsStale = false;
+            adopt(snapshot);
+            files.deleteAllBut(snapshotTables);
+            return true;
+        }
+        Frozen oldest = frozen.peek();
+        if (oldest == null || (oldest.image != null && oldest.image.address() > synced) || !mayStep.getAsBoolean()) {
+            return false;
+        }
+        writing = true;
+        if (files.stepWrite(oldest.memtable)) {
+            writing = false;
+            frozen.remove();
+            covered = oldest.image;
+            snapshotIsStale = true;
+        }
+        return true;
+    }
+
+    /** Returns whether it did anything. */
+    public boolean mergeStep(BooleanSupplier mayStep) throws IOException {
+        if (!files.planMerges(mayBeLive) || !mayStep.getAsBoolean()) {
+            return false;
+        }
+        if (files.stepMerge()) {
+            snapshotIsStale = true;
+            files.deleteAllBut(snapshotTables);
+        }
+        return true;
+    }
+
+    public void close() throws IOException {
+        files.close();
+    }
+}

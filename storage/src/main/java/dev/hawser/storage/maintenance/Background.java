@@ -1,0 +1,140 @@
+package dev.hawser.storage.maintenance;
+
+import dev.hawser.storage.StoreHost;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.catalog.IndexPace;
+import dev.hawser.storage.catalog.Indexer;
+import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.disk.SerialTask;
+import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.Patches;
+import dev.hawser.storage.recovery.Recovery;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** All of a store's work besides writing the log, as one task that always takes the most urgent job next. */
+public final class Background {
+    public final Reclaimer reclaimer;
+    public final Scrubber scrubber;
+    private final Disk disk;
+    private final DiskState state;
+    private final Indexer indexer;
+    private final Patches patches;
+    private final Log log;
+    private final IndexPace pace;
+    private final List<SerialTask.Step> jobs;
+    private final BitSet waitingForSpace = new BitSet();
+    private final SerialTask task;
+    private final AtomicBoolean ticked = new AtomicBoolean();
+    private final AtomicBoolean snapshotMustGo = new AtomicBoolean();
+
+    public Background(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
+            StoreHost host) {
+        this.disk = disk;
+        this.state = state;
+        indexer = recovered.indexer();
+        patches = files.patches();
+        this.log = log;
+        pace = new IndexPace(log, indexer.index, settings);
+        reclaimer = new Reclaimer(disk, files, log, recovered, state, settings);
+        scrubber = new Scrubber(disk, files, log, recovered, settings);
+        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), reclaimer::step,
+                scrubber::step);
+        task = new SerialTask(host.background(), state, this::step);
+    }
+
+    private boolean persist(StoreHost host) throws IOException {
+        boolean wasBehind = indexer.index.overdueBytes() > 0;
+        boolean worked = indexer.persistStep(log.synced(), pace::mayStep);
+        if (worked && wasBehind) {
+            host.onProgress().run();
+        }
+        return worked;
+    }
+
+    public void wake() {
+        task.wake();
+    }
+
+    public void onIndexed(RunSummary run) {
+        if (pace.earn(run.rows())) {
+            task.wake();
+        }
+    }
+
+    public void tick() {
+        ticked.set(true);
+        task.wake();
+    }
+
+    public void onSynced() {
+        if (indexer.awaitsSync() || reclaimer.isWaitingForSync()) {
+            task.wake();
+        }
+    }
+
+    /** Fails the store, and deletes the snapshot so that the next start rebuilds the index. */
+    public void onIndexDamaged(IndexDamagedException cause) {
+        if (!state.hasFailed()) {
+            snapshotMustGo.set(true);
+            state.failUntilReopened(cause.getMessage() + " in " + disk + ", so the index must be rebuilt from the log");
+            task.wake();
+        }
+    }
+
+    private boolean step() throws IOException {
+        if (snapshotMustGo.getAndSet(false)) {
+            Snapshot.delete(disk);
+        }
+        if (state.hasFailed()) {
+            return false;
+        }
+        if (ticked.getAndSet(false)) {
+            waitingForSpace.clear();
+            reclaimer.onTick();
+            scrubber.onTick();
+        }
+        for (int job = 0; job < jobs.size(); job++) {
+            try {
+                if (!waitingForSpace.get(job) && jobs.get(job).run()) {
+                    return true;
+                }
+            } catch (Disk.FullException e) {
+                waitingForSpace.set(job);
+            } catch (IndexDamagedException e) {
+                onIndexDamaged(e);
+                return true;
+            } catch (InternalError e) {
+                onIndexDamaged(new IndexDamagedException(e));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public void stop() {
+        task.stop();
+    }
+
+    /** After {@link #stop}. Work that a restart can do again is left undone. */
+    public void close() throws IOException {
+        try {
+            if (snapshotMustGo.get()) {
+                Snapshot.delete(disk);
+            }
+            for (boolean more = !state.hasFailed(); more;) {
+                more = patches.saveOne();
+            }
+            reclaimer.close();
+        } finally {
+            indexer.close();
+        }
+    }
+}

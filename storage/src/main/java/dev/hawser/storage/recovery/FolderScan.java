@@ -1,0 +1,177 @@
+package dev.hawser.storage.recovery;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.LogScan;
+import dev.hawser.storage.log.LogVisitor;
+import dev.hawser.storage.log.ReadWindow;
+import dev.hawser.storage.log.Segment;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Reads a stopped node's folder as a start would, but from the log alone, and without changing anything. */
+public final class FolderScan {
+    private static final int READ_AHEAD_BYTES = 4 << 20;
+    private static final int MOST_HELD_BYTES = 64 << 20;
+
+    /** Receives each shard's runs in order from index 1. Shards are interleaved. */
+    public interface Visitor {
+        /** {@code committed} is false for runs after the last commit that the log records. */
+        void run(Run run, boolean committed);
+    }
+
+    /**
+     * Bytes that were durable and now fail their checks. A torn last write is not damage.
+     *
+     * @param file the segment that should hold them, or a description if it is gone
+     * @param address where they begin in the log
+     * @param known whether the node has found this at a start, and has treated what it lost there as lost
+     */
+    public record Damage(String file, long address, long bytes, boolean known) {}
+
+    private final Disk disk;
+    private final LogFiles files;
+    private final LogReader reader;
+    private final Catalog outline;
+    private final List<Damage> damage = new ArrayList<>();
+    private final NavigableMap<Long, ScanLane.Gap> gaps = new ConcurrentSkipListMap<>();
+
+    private FolderScan(Disk disk) throws IOException {
+        this.disk = disk;
+        files = LogFiles.found(disk);
+        reader = new LogReader(files);
+        outline = emptyCatalog();
+        readOutline();
+    }
+
+    /** Checks every record's checksum. The disk must stay open while the scan is in use. */
+    public static FolderScan of(Disk disk) throws IOException {
+        return new FolderScan(disk);
+    }
+
+    public Hash cluster() {
+        return files.identity().cluster();
+    }
+
+    public int node() {
+        return files.identity().node();
+    }
+
+    public List<Damage> damage() {
+        return List.copyOf(damage);
+    }
+
+    /** After {@link #forEachRun}: each shard's first missing index that later runs follow, in the log's order. */
+    public Map<Integer, Long> gaps() {
+        Map<Integer, Long> first = new LinkedHashMap<>();
+        gaps.values().forEach(gap -> first.putIfAbsent(gap.shard(), gap.index()));
+        return first;
+    }
+
+    /** The shards that have a replica here, in order. */
+    public List<Integer> shards() {
+        return outline.replicas().stream().map(replica -> replica.shard).sorted().toList();
+    }
+
+    /** The notes, up to the first that is damaged. */
+    public List<byte[]> notes() throws IOException {
+        List<byte[]> notes = new ArrayList<>();
+        for (int number = 0; number < outline.noteCount(); number++) {
+            notes.add(new WireReader(recordAt(outline.noteAddress(number)).body()).bytes());
+        }
+        return notes;
+    }
+
+    /** Leaves out dropped replicas, replaced runs, and runs that damage has cut off from the start of their shard. */
+    public void forEachRun(Visitor visitor) throws IOException {
+        forEachRun(1, visitor);
+    }
+
+    /**
+     * Deals the shards into lanes that run side by side, so the visitor must be safe for different shards at once. If
+     * it throws, this throws what it threw earliest in the log.
+     */
+    public void forEachRun(int laneCount, Visitor visitor) throws IOException {
+        ScanLanes lanes = new ScanLanes(Stream
+                .generate(() -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, visitor))
+                .limit(laneCount).toList());
+        try {
+            scan(record -> {
+                StoredReplica last = outline.replica(record.shard());
+                if (last != null && last.incarnation == record.incarnation()) {
+                    lanes.add(record);
+                }
+            }, (_, _) -> {});
+            lanes.finish();
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** A first pass, which decodes no run, learns which replicas are dropped later on. */
+    private void readOutline() throws IOException {
+        Replay replay = new Replay(outline, (_, _) -> {});
+        Holes all = new Holes();
+        scan(record -> {
+            if (record.kind() == LogRecord.Kind.RUN) {
+                outline.adopt(record.shard(), record.incarnation());
+            } else {
+                replay.record(record);
+            }
+        }, (from, to) -> {
+            replay.hole(from, to);
+            all.add(from, to);
+        });
+        Set<Holes.Range> fresh = new HashSet<>(replay.holes.ranges());
+        for (Holes.Range hole : all.ranges()) {
+            Segment segment = files.segmentAt(hole.from());
+            damage.add(new Damage(segment == null ? "the first log file" : segment.name(), hole.from(),
+                    hole.to() - hole.from(), !fresh.contains(hole)));
+        }
+    }
+
+    private void scan(Consumer<LogRecord> onRecord, BiConsumer<Long, Long> onHole) throws IOException {
+        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new LogVisitor() {
+            @Override
+            public void record(LogRecord record) {
+                onRecord.accept(record);
+            }
+
+            @Override
+            public void hole(long from, long to) {
+                onHole.accept(from, to);
+            }
+        });
+    }
+
+    private Catalog emptyCatalog() {
+        return new Catalog(cluster(), Catalog.Image.empty(StoreSettings.forMemory(Long.MAX_VALUE)));
+    }
+
+    private LogRecord recordAt(long address) throws IOException {
+        LogRecord record = reader.record(address);
+        if (record == null) {
+            throw new IOException("the folder " + disk + " changed while it was being read");
+        }
+        return record;
+    }
+}

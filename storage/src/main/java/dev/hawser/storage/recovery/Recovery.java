@@ -1,0 +1,173 @@
+package dev.hawser.storage.recovery;
+
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.Indexer;
+import dev.hawser.storage.catalog.RunCodec;
+import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.LogScan;
+import dev.hawser.storage.log.ReadWindow;
+import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Brings a folder back to a state: from the snapshot and the log after it if they hold, or else from the whole log.
+ *
+ * @param end where the log goes on
+ * @param holes damage that the log does not record yet; if there is any, every promise here is blank
+ * @param needsSnapshot whether the next start would otherwise repeat costly work
+ */
+public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Integer, SavedReplica> replicas,
+        boolean needsSnapshot) {
+    public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings) throws IOException {
+        files.settle();
+        Snapshot snapshot = Snapshot.load(disk, files.identity());
+        long knownDurable = snapshot == null ? 0 : snapshot.catalog().address();
+        if (snapshot != null && files.stillHolds(snapshot.segments())) {
+            Indexer indexer = new Indexer(disk, files, state, settings);
+            try {
+                return new Attempt(disk, files, settings, indexer, snapshot).run(knownDurable);
+            } catch (IndexDamagedException | DamagedException | InternalError e) {
+                indexer.close();
+            }
+        }
+        Snapshot.delete(disk);
+        Snapshot nothing = new Snapshot(Catalog.Image.empty(settings), List.of(), List.of());
+        try {
+            return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing)
+                    .run(knownDurable);
+        } catch (IndexDamagedException | DamagedException | InternalError e) {
+            throw new IOException("the disk that holds " + disk + " changes what is read from it (" + e.getMessage()
+                    + "); replace it", e);
+        }
+    }
+
+    private static final class Attempt {
+        private final Disk disk;
+        private final LogFiles files;
+        private final StoreSettings settings;
+        private final Indexer indexer;
+        private final Snapshot from;
+        private final Catalog catalog;
+        private final LogReader reader;
+        private boolean filledMemtable;
+
+        Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Snapshot from) {
+            this.disk = disk;
+            this.files = files;
+            this.settings = settings;
+            this.indexer = indexer;
+            this.from = from;
+            catalog = new Catalog(files.identity().cluster(), from.catalog());
+            reader = new LogReader(files);
+        }
+
+        Recovery run(long knownDurable) throws IOException {
+            indexer.load(from, settings.replayBytes() / 2);
+            Replay replay = new Replay(catalog, this::index);
+            long end;
+            try {
+                end = LogScan.run(files, from.catalog().address(), knownDurable,
+                        new ReadWindow(disk, settings.groupBytes()), replay);
+            } catch (UncheckedIOException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+            boolean damaged = !replay.holes.ranges().isEmpty();
+            if (damaged) {
+                catalog.lostData();
+            }
+            dropDamagedNotes();
+            Map<Integer, SavedReplica> replicas = new TreeMap<>();
+            for (StoredReplica replica : catalog.replicas()) {
+                replicas.put(replica.shard, saved(replica.image()));
+            }
+            return new Recovery(catalog, indexer, end, replay.holes, replicas, damaged || filledMemtable);
+        }
+
+        private void index(StoredReplica replica, RunSummary run) {
+            if (!indexer.index.hasRoomFor(run)) {
+                indexer.freeze(run, null);
+                filledMemtable = true;
+                try {
+                    writeIndexFiles();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+            indexer.index.add(replica.incarnation, run);
+        }
+
+        private void writeIndexFiles() throws IOException {
+            // After a snapshot, a merge may be a large one that the last process left undone. It can wait.
+            boolean merging = from.tables().isEmpty();
+            try {
+                for (boolean more = true; more;) {
+                    more = indexer.persistStep(0, () -> true) || (merging && indexer.mergeStep(() -> true));
+                }
+            } catch (Disk.FullException e) {
+                // The memtables stay in memory, and are written once there is room.
+            }
+        }
+
+        private void dropDamagedNotes() {
+            for (int number = 0; number < catalog.noteCount(); number++) {
+                if (reader.record(catalog.noteAddress(number)) == null) {
+                    catalog.dropNotesFrom(number);
+                }
+            }
+        }
+
+        private SavedReplica saved(StoredReplica.Image replica) {
+            List<List<Position>> tail = new ArrayList<>();
+            List<Entry> controls = new ArrayList<>();
+            if (replica.controlAt() != StoredReplica.NOWHERE) {
+                controls.add(runAt(replica, replica.controlAt()).first());
+            }
+            long lastRunAt = replica.committedAt();
+            for (StoredReplica.Pending pending : replica.tail()) {
+                RunSummary run = pending.run();
+                tail.add(run.positions());
+                lastRunAt = run.address();
+                if (run.isControl()) {
+                    controls.add(runAt(replica, lastRunAt).first());
+                }
+            }
+            Promise promise = replica.promiseAt() == StoredReplica.NOWHERE
+                    ? Promise.BLANK
+                    : Promise.read(new WireReader(recordAt(replica, replica.promiseAt()).body()));
+            return new SavedReplica(promise.withBlank(promise.blank() || replica.lostData()), replica.committed(), tail,
+                    controls, lastRunAt == StoredReplica.NOWHERE ? null : runAt(replica, lastRunAt).tip());
+        }
+
+        private Run runAt(StoredReplica.Image replica, long address) {
+            return RunCodec.decode(catalog.cluster, recordAt(replica, address)).run();
+        }
+
+        private LogRecord recordAt(StoredReplica.Image replica, long address) {
+            LogRecord record = reader.record(address);
+            if (record == null) {
+                throw new DamagedException(replica.shard(), replica.committed().index());
+            }
+            return record;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hawser.storage.recovery;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.Census;
+import dev.hawser.storage.catalog.RunCodec;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.LogVisitor;
+import dev.hawser.wire.WireReader;
+import java.util.function.BiConsumer;
+
+/** Applies a log's records to a catalog. After a hole it keeps each run that still links to its shard's log. */
+final class Replay implements LogVisitor {
+    /** The holes that no earlier start has dealt with. */
+    final Holes holes = new Holes();
+    private final Catalog catalog;
+    private final BiConsumer<StoredReplica, RunSummary> onCommit;
+
+    Replay(Catalog catalog, BiConsumer<StoredReplica, RunSummary> onCommit) {
+        this.catalog = catalog;
+        this.onCommit = onCommit;
+    }
+
+    @Override
+    public void record(LogRecord record) {
+        switch (record.kind()) {
+            case RUN -> run(record, RunCodec.decode(catalog.cluster, record));
+            case PROMISE -> replica(record).promised(record.address());
+            case COMMIT -> commit(record);
+            case DROP -> catalog.drop(replica(record).shard);
+            case NOTE -> catalog.putNote(record.number(), record.address());
+            case LOSS -> {
+                holes.forgive(record);
+                catalog.lostData();
+            }
+        }
+    }
+
+    void run(LogRecord record, RunCodec.Decoded decoded) {
+        StoredReplica replica = replica(record);
+        long end = record.address() + record.storedBytes();
+        if (replica.canTake(decoded.run().first())) {
+            // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
+            commit(replica, record.number());
+            catalog.add(replica, RunSummary.of(decoded.run(), new Log.Place(record.address(), record.storedBytes()),
+                    decoded.offsets()), end);
+        } else {
+            catalog.census.claim(end, Census.REPLACED);
+        }
+    }
+
+    private void commit(LogRecord record) {
+        StoredReplica replica = replica(record);
+        Position own = replica.runEnd(record.number());
+        if (own != null && own.hash().equals(Hash.read(new WireReader(record.body())))) {
+            commit(replica, record.number());
+        }
+    }
+
+    private void commit(StoredReplica replica, long index) {
+        replica.commit(index, onCommit);
+        replica.loggedCommit = Math.max(replica.loggedCommit, index);
+    }
+
+    private StoredReplica replica(LogRecord record) {
+        return catalog.adopt(record.shard(), record.incarnation());
+    }
+
+    @Override
+    public void hole(long from, long to) {
+        holes.add(from, to);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.hawser.storage.recovery;
+
+import dev.hawser.protocol.log.Run;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.RunCodec;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Replays the records of some of a folder's shards for a {@link FolderScan}, and visits their runs as they commit. */
+final class ScanLane {
+    /** The first index that is missing before a run. */
+    record Gap(int shard, long index) {}
+
+    record Failure(long address, RuntimeException problem) {}
+
+    private final Catalog catalog;
+    private final LogReader reader;
+    private final long mostHeldBytes;
+    private final Map<Long, Gap> gaps;
+    private final FolderScan.Visitor visitor;
+    private final Replay replay;
+    private final Map<Integer, Long> ends = new HashMap<>();
+    private final Set<Integer> shardsWithGaps = new HashSet<>();
+    /** The newest runs, so that most need not be read and hashed again when their commit comes. */
+    private final LinkedHashMap<Long, Run> held = new LinkedHashMap<>();
+    private long heldBytes;
+    private long address;
+
+    /** {@code gaps} is shared by all lanes, and gets each shard's first gap under the address of the run after it. */
+    ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, FolderScan.Visitor visitor) {
+        this.catalog = catalog;
+        this.reader = reader;
+        this.mostHeldBytes = mostHeldBytes;
+        this.gaps = gaps;
+        this.visitor = visitor;
+        replay = new Replay(catalog, (_, run) -> visitor.run(take(run.address()), true));
+    }
+
+    Optional<Failure> attempt(Consumer<ScanLane> step) {
+        try {
+            step.accept(this);
+            return Optional.empty();
+        } catch (RuntimeException problem) {
+            return Optional.of(new Failure(address, problem));
+        }
+    }
+
+    void replay(List<LogRecord> records) {
+        for (LogRecord record : records) {
+            address = record.address();
+            if (record.kind() == LogRecord.Kind.RUN) {
+                replayRun(record);
+            } else {
+                replay.record(record);
+            }
+        }
+    }
+
+    private void replayRun(LogRecord record) {
+        RunCodec.Decoded decoded = RunCodec.decode(catalog.cluster, record);
+        Run run = decoded.run();
+        long next = ends.getOrDefault(record.shard(), 0L) + 1;
+        if (run.first().index() <= next) {
+            ends.put(record.shard(), run.last().index());
+        } else if (shardsWithGaps.add(record.shard())) {
+            gaps.put(address, new Gap(record.shard(), next));
+        }
+        replay.run(record, decoded);
+        held.put(address, run);
+        heldBytes += run.weight();
+        while (heldBytes > mostHeldBytes) {
+            heldBytes -= held.pollFirstEntry().getValue().weight();
+        }
+    }
+
+    /** Visits the runs that the log ends without committing. */
+    void finish() {
+        for (StoredReplica replica : catalog.replicas()) {
+            for (StoredReplica.Pending pending : replica.image().tail()) {
+                address = pending.run().address();
+                visitor.run(take(address), false);
+            }
+        }
+    }
+
+    private Run take(long runAt) {
+        Run run = held.remove(runAt);
+        if (run != null) {
+            heldBytes -= run.weight();
+            return run;
+        }
+        LogRecord record = reader.record(runAt);
+        if (record == null) {
+            throw new UncheckedIOException(new IOException("the folder changed while it was being read"));
+        }
+        return RunCodec.decode(catalog.cluster, record).run();
+    }
+}
