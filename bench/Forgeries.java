@@ -8,10 +8,10 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ final class Forgeries implements Volleys.Sender {
         this.shards = shards;
         this.dial = dial;
         // A key signs for one thread at a time, so each has a copy.
-        signer = new Signer(shared.cluster(), shared.enrolment(), SigningKey.fromSeed(shared.key().seed()));
+        signer = new Signer(shared.cluster(), shared.keyCertificate(), SigningKey.fromSeed(shared.key().seed()));
         stale = signer.seal(signer.cluster());
     }
 
@@ -90,10 +90,10 @@ final class Forgeries implements Volleys.Sender {
         RandomGenerator random = ThreadLocalRandom.current();
         Hash cluster = signer.cluster();
         int shard = random.nextInt(shards);
-        Draft draft = new Draft(Id128.random(random), "nobody", "s", Id128.random(random),
+        UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.random(random), "nobody", "s", Id128.random(random),
                 List.of(Event.binary("e", "", new byte[2048])));
-        Entry entry = new Entry(cluster, shard, 1, 2, cluster, new Batch(1, 0, draft));
-        Run run = new Run(List.of(entry), kind == Kind.SEALED ? signer.seal(entry.hash()) : stale);
-        return new Frame(cluster, List.of(new Message.Append(shard, 1, List.of(run))));
+        Entry entry = new Entry(cluster, shard, 1, 2, cluster, new EventBatch(1, 0, unsequenced));
+        SealedBatch batch = new SealedBatch(List.of(entry), kind == Kind.SEALED ? signer.seal(entry.hash()) : stale);
+        return new Frame(cluster, List.of(new Message.Append(shard, 1, List.of(batch))));
     }
 }

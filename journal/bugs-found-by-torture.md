@@ -158,7 +158,7 @@ did not repeat that. On ff2f016 and 9ae16c4, a partition stalled for 629 and 583
 | Change to a test since ff2f016 | Judgement |
 |---|---|
 | The scripted faults were split and renamed | As strict. Compared method by method, none was lost, and none differs but for a helper that moved. |
-| One test of `Throttle` was removed | The method that it tested went with it. |
+| One test of `ConcurrencyLimit` was removed | The method that it tested went with it. |
 | Torture's clients are a tenant's, show passes, and include new ones | Stricter. But it no longer sends a key itself to the client port; `StoredClusterTest` and the simulator use plain keys. |
 | Four planted bugs follow the code that they patch | As strict: each is still caught. |
 | The simulator's links go through the ration | Stricter. Lies skip it, so each still meets the gate. |

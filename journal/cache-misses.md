@@ -25,7 +25,7 @@ trust put both variants in one cluster, on different nodes. Costs are µs of one
 | Read a frame's replicas ahead, each to its full depth | Loop 15.5 and 16.3, against 16.2 to 16.5 without | no |
 | The same, one depth at a time across the batch, each shard once a turn | Loop 7.3 to 7.8, against 8.1 to 8.4, at 70,000/s; 8.9 to 9.1 against 9.8 to 10.0 at 50,000/s | until [flat lists](#flat-lists) |
 | The log writer encodes and indexes, and the loop only queues | With the two rows around it, the loop went from 15.6 to 11.0 at 40,000/s, in separate runs | yes |
-| Short messages are encoded once, on the loop (`Parcel`) | Encoding on the network threads fell from 4.8% of the profile to under 1%; the loop gained 1% | yes |
+| Short messages are encoded once, on the loop (`EncodedMessage`) | Encoding on the network threads fell from 4.8% of the profile to under 1%; the loop gained 1% | yes |
 | Positions as numbers in a ring (`RecentPositions`) | Late acks no longer ask the store, which was 2% of the profile | yes |
 | Tenants' hashes beside the table's slots | Tenant lookups fell from 4.5% of the profile to about 2% | yes |
 | Token reads on the network thread (commit `c6d49e5`) | Whole node 37.8 and 38.1, against 38.8 to 39.7. A read that missed memory would stall other connections. | no |

@@ -36,7 +36,7 @@ A stranger's connection cost about 20 µs, spread over accepting, registering, r
 
 A ration had been turned down once, because a key's holder can sign its forgeries, and they are then refused for reasons
 that honest nodes also give. Counting refusals would indeed hit honest nodes, which send thousands of stale messages after an
-election. But all the messages of an honest flush share one signature. So `Ration` counts only refused messages that cost a
+election. But all the messages of an honest flush share one signature. So `BadSignatureLimiter` counts only refused messages that cost a
 signature check of their own, and counts them by key, which no stranger or retired key can spend.
 
 With that count logged, at 4,096 shards under load, the most that an honest key owed was about 40 of the 8,192 allowed. That

@@ -25,7 +25,7 @@ copied once before encryption. In a profile of a network thread at 4,000 appends
 Ed25519 24% and TLS 9%.
 
 Token reads were first handed to the read pool one at a time, and each reply woke a network thread. Now a thread's
-hand-offs wait for the end of its `Turn`, and reads go in groups of up to 16. With five nodes in one JVM, under bursts of
+hand-offs wait for the end of its `WakeBatch`, and reads go in groups of up to 16. With five nodes in one JVM, under bursts of
 120 appends and their reads every 25 ms:
 
 | CPU for an append and its read, µs | Read pool | Network threads |

@@ -25,7 +25,7 @@ run out of memory.
 | Any host | HTTP heads were outside the memory budget. Netty limits headers by bytes, so 64 KiB can be 32,000 headers, or about 3 MB, on a port that allows a connection for each 128 KiB of heap. | 100 headers, and `DecoderMemory` | `ConnectionTest` |
 | Any node | An empty event is 4 bytes in a frame and about 90 decoded, before any check. The backlog counted the 4. | An event weighs at least 96, and decoding stops at a frame's weight. | `HostileLeaderTest` |
 | A leader | It could write a version just below 2^62. The next, honest leader would count past that, and write an entry that no node can decode, itself included at its next start. | At most 1,000 versions for each index, which honest leaders keep by induction. | the same |
-| A leader | It could commit a run of nearly 16 MiB. Later leaders would send it after other runs, in a frame that closes the link. | `Run.MAX_WEIGHT` | the same |
+| A leader | It could commit a run of nearly 16 MiB. Later leaders would send it after other runs, in a frame that closes the link. | `SealedBatch.MAX_WEIGHT` | the same |
 | A leader | It could commit an entry for a tenant that did not exist yet. Once the tenant did, every replica that was catching up would refuse that entry for ever. | The tenant is checked only in the sender's own term. Reads already check it again. | the same |
 | Nobody | A receipt could say "no such version" if the replica was dropped between two steps. | It asks the replica again before saying so. | none |
 
@@ -65,7 +65,7 @@ with the authority's key. `LyingNodeTest` failed on each before its fix.
 
 | One node could | Because | Fix |
 |---|---|---|
-| make a new node trust its own certificate authority for good, and so speak to it as any peer | `node add` copied the authorities, and the genesis, from that node's answer | `Lineage` traces them from the cluster's id to the profile's own authority |
+| make a new node trust its own certificate authority for good, and so speak to it as any peer | `node add` copied the authorities, and the genesis, from that node's answer | `AuthorityChain` traces them from the cluster's id to the profile's own authority |
 | get its keys signed under another node's id | the id came from its entry in the list of nodes | ids must match their places |
 | have `node vouch --accept-loss` applied to another node | the node and boot came from its status | a status must name the node that was asked |
 
@@ -94,7 +94,7 @@ After the engine's split, two seeds' full traces were the same as before, byte f
 
 | Found | Now |
 |---|---|
-| `Engine` also ordered the loop's turns and built reports | `Turns`, `Reporter` |
+| `Engine` also ordered the loop's turns and built reports | `DutyCycle`, `Reporter` |
 | `ShardSet` also ran timers, and shared its array with `Loop` and `Prefetch` | `Timers`, `ShardTable` |
 | `HostedShard` also gave up damaged entries, and formatted evidence | `Repairs`, `Equivocation` |
 | `LocalCluster` also kept the folder's list of nodes, and torture had a copy of its thread pool | `ClusterFolder`, `Parallel` |
@@ -112,7 +112,7 @@ After the engine's split, two seeds' full traces were the same as before, byte f
 | Left | Why |
 |---|---|
 | `Replica` and `Directory`, the longest classes of their modules | Each is one object's state, and much of it accessors. Another object in a replica is another cache miss for each entry. |
-| `ShardSet` calls back into `DirectoryDesk`, which uses it | The directory is itself a shard, so its commits have to come back up. |
+| `ShardSet` calls back into `DirectoryWriter`, which uses it | The directory is itself a shard, so its commits have to come back up. |
 | The simulator's checks and the JavaScript verifier repeat rules | They are meant to be second implementations. |
 | The launcher and `NodeJvm` each choose a heap and a collector | One sizes a node that has its machine, and the other many that share one. The flags that they have in common are in `jvm/*.args`. |
 | Tests of live clusters run one class at a time | They choose free ports before they bind them, so side by side they could collide. |

@@ -19,7 +19,7 @@ There were two causes.
 |---|---|
 | A smaller fixed bound | Not built. The right size depends on the disk and the network, and a failover or a pause needs the long queue. |
 | Refuse by the wait for the loop | Not built. It sees neither a slow disk nor slow followers. |
-| Refuse by the quickest append of each 100 ms (`Throttle`) | Built. A burst leaves some appends quick, and so does one stuck shard; only overload slows them all. |
+| Refuse by the quickest append of each 100 ms (`ConcurrencyLimit`) | Built. A burst leaves some appends quick, and so does one stuck shard; only overload slows them all. |
 
 The limit falls by a third for each period, from the fifteenth in a row, in which the quickest append took 13 ms longer than
 the quickest of the last 5 to 10 s. That memory lets a disk that has become slower for good set a new norm.

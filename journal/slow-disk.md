@@ -12,7 +12,7 @@ CPU was not short, so the profile that mattered was of the node's queue of write
 - A new segment costs several syncs of its own, during which nothing drains for about 400 ms.
 - At 32 MiB the node refuses appends and stops reading frames. So it sees no acks, and can neither commit nor finish a
   hand-over. In one run it had handed over 646 of 820 shards, and sat on the rest for over a second.
-- `Lag` needs about 1.3 s to be sure that the node is slow.
+- `SlowNodeDetector` needs about 1.3 s to be sure that the node is slow.
 
 ## Three designs
 

@@ -111,7 +111,7 @@ public final class ClusterStatus {
                 if (report == null) {
                     yield "down";
                 }
-                yield report.replicas().stream().allMatch(ReplicaStatus::sure) ? "up" : "catching_up";
+                yield report.replicas().stream().allMatch(ReplicaStatus::isRecovered) ? "up" : "catching_up";
             }
         };
     }
@@ -125,7 +125,7 @@ public final class ClusterStatus {
 
     /** The shards whose logs have yet to commit the retirement of an old key of one of these nodes. */
     public List<Integer> shardsHonouringOldKeys(IntPredicate nodes) {
-        return shards.stream().filter(shard -> shard.roster().members().stream().anyMatch(member -> {
+        return shards.stream().filter(shard -> shard.configuration().members().stream().anyMatch(member -> {
             int node = member.node();
             // A node's first key is of epoch 1, so a floor up to there retires nothing.
             return nodes.test(node) && topology().hasNode(node) && !topology().node(node).removed()
@@ -135,6 +135,6 @@ public final class ClusterStatus {
 
     /** What is wrong or under way, the gravest first. */
     public List<Finding> findings() {
-        return new Diagnosis(this).findings();
+        return new ClusterDiagnosis(this).findings();
     }
 }

@@ -1,7 +1,7 @@
 package dev.hawser.admin;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,14 +22,15 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure
         Outage worst = despiteAMajority(status, shard);
         for (List<Integer> voters : shard.electorates()) {
             Outage outage = new Outage(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(),
-                    Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isSure).count(), List.of(), 0);
+                    Shards.majority(voters.size()) - (int) voters.stream().filter(shard::isRecovered).count(),
+                    List.of(), 0);
             for (int node : voters.stream().sorted().toList()) {
                 ReplicaStatus replica = shard.replicas().get(node);
                 if (replica == null) {
                     boolean gone = status.topology().hasNode(node) && status.topology().node(node).removed();
                     (gone ? outage.removed : outage.missing).add(node);
-                } else if (!replica.sure()) {
-                    (replica.standing() == Standing.BLANK ? outage.blank : outage.unsure).add(node);
+                } else if (!replica.isRecovered()) {
+                    (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.blank : outage.unsure).add(node);
                 }
             }
             worst = outage.lacking > worst.lacking ? outage : worst;

@@ -3,11 +3,11 @@ package dev.hawser.admin;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.proof.End;
-import dev.hawser.proof.Grounds;
+import dev.hawser.proof.TrustEvidence;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -56,16 +56,16 @@ public record ProofCalls(HawserClient client, String tenant) {
     }
 
     /** At any node: what a verifier needs in order to judge checkpoints with these claims. */
-    public CompletableFuture<Grounds> grounds(int node, List<Claim> claims) {
-        return call(node, GROUNDS, request().list(claims, Claim::write), Grounds::read);
+    public CompletableFuture<TrustEvidence> evidence(int node, List<CheckpointBody> bodies) {
+        return call(node, GROUNDS, request().list(bodies, CheckpointBody::write), TrustEvidence::read);
     }
 
-    public CompletableFuture<Seal> attest(int node, List<Claim> claims) {
-        return call(node, ATTEST, request().list(claims, Claim::write), Seal::read);
+    public CompletableFuture<Seal> attest(int node, List<CheckpointBody> bodies) {
+        return call(node, ATTEST, request().list(bodies, CheckpointBody::write), Seal::read);
     }
 
     /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint's claim covers. */
-    public CompletableFuture<byte[]> page(int node, Claim covering, long first, long last) {
+    public CompletableFuture<byte[]> page(int node, CheckpointBody covering, long first, long last) {
         return client.callAsync(node, PAGE, covering.write(request()).number(first).number(last).toBytes());
     }
 

@@ -2,8 +2,8 @@ package dev.hawser.admin;
 
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,23 +15,26 @@ import java.util.Set;
  * @param replicas by node; a node that did not answer, or has no replica yet, is left out
  */
 public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatus> replicas) {
-    /** The newest roster that two replicas have committed, or the directory's settled one if that is newer. */
-    public Roster roster() {
-        List<Roster> newestFirst = replicas.values().stream()
-                .sorted(Comparator.comparingLong(ReplicaStatus::commit).reversed()).map(ReplicaStatus::roster).toList();
+    /** The newest configuration that two replicas have committed, or the directory's settled one if that is newer. */
+    public Configuration configuration() {
+        List<Configuration> newestFirst = replicas.values().stream()
+                .sorted(Comparator.comparingLong(ReplicaStatus::commit).reversed()).map(ReplicaStatus::configuration)
+                .toList();
         return (placement.hosts().size() == 1 ? newestFirst.stream().findFirst() : Answers.repeated(newestFirst))
-                .filter(roster -> roster.generation() >= placement.settled())
-                .orElseGet(() -> Roster.founding(placement.current()));
+                .filter(configuration -> configuration.generation() >= placement.settled())
+                .orElseGet(() -> Configuration.founding(placement.current()));
     }
 
     public List<Integer> members() {
-        return roster().voters();
+        return configuration().voters();
     }
 
     /** The sets that each need a majority: one, or two in the middle of a move. */
     public List<List<Integer>> electorates() {
-        Roster roster = roster();
-        return roster.joint() ? List.of(roster.voters(), roster.incoming()) : List.of(roster.voters());
+        Configuration configuration = configuration();
+        return configuration.joint()
+                ? List.of(configuration.voters(), configuration.incoming())
+                : List.of(configuration.voters());
     }
 
     public long term() {
@@ -41,7 +44,8 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
     /** The leader of the newest term, if a sure replica sees it at work; otherwise 0. */
     public int leader() {
         long term = term();
-        return replicas.values().stream().filter(each -> each.term() == term && each.standing() == Standing.SURE)
+        return replicas.values().stream()
+                .filter(each -> each.term() == term && each.recoveryStatus() == RecoveryStatus.RECOVERED)
                 .mapToInt(ReplicaStatus::leader).max().orElse(0);
     }
 
@@ -62,11 +66,11 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
     /** Whether a majority of sure members, of those that answered, is left without these nodes. */
     public boolean survivesWithout(Set<Integer> nodes) {
         return electorates().stream().allMatch(voters -> voters.stream()
-                .filter(node -> !nodes.contains(node) && isSure(node)).count() >= Shards.majority(voters.size()));
+                .filter(node -> !nodes.contains(node) && isRecovered(node)).count() >= Shards.majority(voters.size()));
     }
 
-    public boolean isSure(int node) {
+    public boolean isRecovered(int node) {
         ReplicaStatus replica = replicas.get(node);
-        return replica != null && replica.sure();
+        return replica != null && replica.isRecovered();
     }
 }

@@ -30,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * failure is an {@link OutcomeUnknownException}.
  */
 public final class HawserClient implements AutoCloseable {
-    private final Lanes lanes;
+    private final IoThreadGroup ioThreads;
     private final ClientThreads scheduler;
     private final String key;
     private final long timeoutNanos;
     private final int node;
 
-    private HawserClient(Lanes lanes, ClientThreads scheduler, String key, long timeoutNanos, int node) {
-        this.lanes = lanes;
+    private HawserClient(IoThreadGroup ioThreads, ClientThreads scheduler, String key, long timeoutNanos, int node) {
+        this.ioThreads = ioThreads;
         this.scheduler = scheduler;
         this.key = key;
         this.timeoutNanos = timeoutNanos;
@@ -78,14 +78,14 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private static HawserClient start(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
-        Lanes lanes = new Lanes(shared, threads, localProof);
-        return new HawserClient(lanes, new ClientThreads(lanes::onLaneThread), "",
+        IoThreadGroup ioThreads = new IoThreadGroup(shared, threads, localProof);
+        return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread), "",
                 shared.options().timeout().toNanos(), 0);
     }
 
     /** The cluster's id, in hex. */
     public String cluster() {
-        return lanes.cluster();
+        return ioThreads.cluster();
     }
 
     /** The credential that this client puts in its requests. */
@@ -100,17 +100,17 @@ public final class HawserClient implements AutoCloseable {
 
     /** A view that shares this client's connections, under another credential. */
     public HawserClient withKey(String credential) {
-        return new HawserClient(lanes, scheduler, credential, timeoutNanos, node);
+        return new HawserClient(ioThreads, scheduler, credential, timeoutNanos, node);
     }
 
     /** A view that shares this client's connections, with another deadline for each call. */
     public HawserClient withTimeout(Duration timeout) {
-        return new HawserClient(lanes, scheduler, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
+        return new HawserClient(ioThreads, scheduler, key, ClientOptions.checkTimeout(timeout).toNanos(), node);
     }
 
     /** A view whose requests go to one node only, and report that node's refusal. With 0, any node may serve. */
     public HawserClient atNode(int id) {
-        return new HawserClient(lanes, scheduler, key, timeoutNanos, id);
+        return new HawserClient(ioThreads, scheduler, key, timeoutNanos, id);
     }
 
     /** Appends the events to a stream, all or none. Repeating them returns the first result. */
@@ -191,7 +191,7 @@ public final class HawserClient implements AutoCloseable {
 
     /** For the admin commands: the directory's generations in the latest proven routes, or none before the first. */
     public List<List<Integer>> directoryMembers() {
-        ClusterMap map = lanes.provenMap();
+        ClusterMap map = ioThreads.provenMap();
         return map == null ? List.of() : map.seating(Shards.DIRECTORY).generations();
     }
 
@@ -229,13 +229,13 @@ public final class HawserClient implements AutoCloseable {
 
     /** The cheapest form. {@code onReply} runs exactly once: on an I/O thread, or here if the request is refused. */
     public void send(Request request, Consumer<Reply> onReply) {
-        lanes.send(request, node, timeoutNanos, onReply);
+        ioThreads.send(request, node, timeoutNanos, onReply);
     }
 
     /** Fails the calls in progress, ends the followers and closes the connections, for every view of this client. */
     @Override
     public void close() {
-        lanes.close();
+        ioThreads.close();
         scheduler.close();
     }
 

@@ -18,24 +18,24 @@ final class Hedges {
     private static final int MOST_EVENTS = 100;
 
     /** In the order in which they were first sent. */
-    private final ArrayDeque<Call> watched = new ArrayDeque<>();
-    private final BiConsumer<Link, Call> late;
+    private final ArrayDeque<PendingCall> watched = new ArrayDeque<>();
+    private final BiConsumer<NodeChannel, PendingCall> late;
     private final Runnable needsTimer;
     private long usualNanos;
 
-    Hedges(BiConsumer<Link, Call> late, Runnable needsTimer) {
+    Hedges(BiConsumer<NodeChannel, PendingCall> late, Runnable needsTimer) {
         this.late = late;
         this.needsTimer = needsTimer;
     }
 
-    void sent(Call call) {
+    void sent(PendingCall call) {
         if (call.attempts == 1 && call.active != null && isShortTokenRead(call)) {
             watched.add(call);
             needsTimer.run();
         }
     }
 
-    void answered(Call call, long now) {
+    void answered(PendingCall call, long now) {
         if (isShortTokenRead(call)) {
             usualNanos += (now - call.sentAt - usualNanos) / AVERAGED_READS;
         }
@@ -44,19 +44,19 @@ final class Hedges {
     /** Reports the reads that have become late, and returns whether any are still watched. */
     boolean wake(long now) {
         long patience = Math.max(SOONEST_NANOS, TIMES_USUAL * usualNanos);
-        for (Call call; (call = watched.peek()) != null; watched.remove()) {
-            Link link = call.active;
-            if (link != null && call.attempts == 1) {
+        for (PendingCall call; (call = watched.peek()) != null; watched.remove()) {
+            NodeChannel channel = call.active;
+            if (channel != null && call.attempts == 1) {
                 if (now - call.sentAt < patience) {
                     return true;
                 }
-                late.accept(link, call);
+                late.accept(channel, call);
             }
         }
         return false;
     }
 
-    private static boolean isShortTokenRead(Call call) {
+    private static boolean isShortTokenRead(PendingCall call) {
         return call.request instanceof Request.Read read && read.token() != null && read.limit() <= MOST_EVENTS;
     }
 }

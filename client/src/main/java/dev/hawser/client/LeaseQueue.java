@@ -13,21 +13,21 @@ final class LeaseQueue {
     /** Each is looked at again this often, since another node or another shard's members may do for it. */
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private record Held(Call call, Runnable retry) {}
+    private record Held(PendingCall call, Runnable retry) {}
 
     /** The first call's node stands for all, since it is the shard's members that they wait for. */
     private record Queue(Identity node, long since, List<Held> held) {}
 
-    private final Lane lane;
-    private final Topology topology;
+    private final IoThread ioThread;
+    private final RoutingTable routingTable;
     private final Leases leases;
     private final Runnable stuck;
     private final Map<Integer, Queue> queues = new LinkedHashMap<>();
 
-    LeaseQueue(Lane lane, Topology topology, RoutesFetcher fetcher) {
-        this.lane = lane;
-        this.topology = topology;
-        leases = new Leases(lane, topology, fetcher, this::answered);
+    LeaseQueue(IoThread ioThread, RoutingTable routingTable, RoutesFetcher fetcher) {
+        this.ioThread = ioThread;
+        this.routingTable = routingTable;
+        leases = new Leases(ioThread, routingTable, fetcher, this::answered);
         stuck = fetcher::stuck;
     }
 
@@ -35,14 +35,14 @@ final class LeaseQueue {
         return leases;
     }
 
-    void hold(int shard, Identity node, Call call, Runnable retry) {
-        queues.computeIfAbsent(shard, key -> new Queue(node, lane.now(), new ArrayList<>())).held
+    void hold(int shard, Identity node, PendingCall call, Runnable retry) {
+        queues.computeIfAbsent(shard, key -> new Queue(node, ioThread.now(), new ArrayList<>())).held
                 .add(new Held(call, retry));
     }
 
     private void answered(int witness) {
         if (!queues.isEmpty()) {
-            queues.keySet().stream().filter(shard -> topology.map().seating(shard).seats(witness)).toList()
+            queues.keySet().stream().filter(shard -> routingTable.map().seating(shard).seats(witness)).toList()
                     .forEach(this::releaseIfDecided);
         }
     }
@@ -52,7 +52,7 @@ final class LeaseQueue {
             leases.renew(shard);
             releaseIfDecided(shard);
             Queue queue = queues.get(shard);
-            if (queue != null && lane.now() - queue.since > REVIEW_NANOS) {
+            if (queue != null && ioThread.now() - queue.since > REVIEW_NANOS) {
                 Reply.Failure setback = leases.setback(shard);
                 for (Held held : queue.held) {
                     held.call.setback = setback;

@@ -74,25 +74,25 @@ final class Leases {
         }
     }
 
-    private final Lane lane;
-    private final Topology topology;
+    private final IoThread ioThread;
+    private final RoutingTable routingTable;
     private final RoutesFetcher fetcher;
     private final IntConsumer answered;
     private final IntObjectHashMap<Witness> witnesses = new IntObjectHashMap<>();
 
     /** {@code answered} is told of each node that has confirmed or failed to. */
-    Leases(Lane lane, Topology topology, RoutesFetcher fetcher, IntConsumer answered) {
-        this.lane = lane;
-        this.topology = topology;
+    Leases(IoThread ioThread, RoutingTable routingTable, RoutesFetcher fetcher, IntConsumer answered) {
+        this.ioThread = ioThread;
+        this.routingTable = routingTable;
         this.fetcher = fetcher;
         this.answered = answered;
     }
 
     /** Asks those of the shard's members whose confirmations are half spent. */
     void renew(int shard) {
-        long nanos = lane.now();
-        long millis = lane.io.wallMillis();
-        List<List<Integer>> generations = topology.map().seating(shard).generations();
+        long nanos = ioThread.now();
+        long millis = ioThread.io.wallMillis();
+        List<List<Integer>> generations = routingTable.map().seating(shard).generations();
         for (int i = 0; i < generations.size(); i++) {
             List<Integer> voters = generations.get(i);
             for (int j = 0; j < voters.size(); j++) {
@@ -113,17 +113,17 @@ final class Leases {
      *     members that the client last knew may all have been retired since, and one honest member can prove that.
      */
     Verdict judge(int shard, Identity node, boolean hearAll) {
-        if (node.rank() < topology.keyFloor(node.node())) {
+        if (node.rank() < routingTable.keyFloor(node.node())) {
             return Verdict.RETIRED_KEY;
         }
         if (fetcher.isInDoubt()) {
             return Verdict.PENDING;
         }
-        ClusterMap.Seating seating = topology.map().seating(shard);
+        ClusterMap.Seating seating = routingTable.map().seating(shard);
         Verdict best = Verdict.UNSEATED;
         for (int i = 0; i < seating.generations().size() && best != Verdict.HELD; i++) {
             List<Integer> voters = seating.generations().get(i);
-            if (shard == Shards.DIRECTORY ? topology.isMember(node.node()) : voters.contains(node.node())) {
+            if (shard == Shards.DIRECTORY ? routingTable.isMember(node.node()) : voters.contains(node.node())) {
                 Verdict verdict = count(voters, Shards.ordinal(shard), seating.settled() + i, node, hearAll);
                 best = best == Verdict.PENDING && verdict != Verdict.HELD ? best : verdict;
             }
@@ -132,8 +132,8 @@ final class Leases {
     }
 
     private Verdict count(List<Integer> voters, int ordinal, int generation, Identity node, boolean hearAll) {
-        long nanos = lane.now();
-        long millis = lane.io.wallMillis();
+        long nanos = ioThread.now();
+        long millis = ioThread.io.wallMillis();
         int confirming = 0;
         int established = 0;
         int againstKey = 0;
@@ -141,7 +141,7 @@ final class Leases {
         boolean awaited = false;
         for (int i = 0; i < voters.size(); i++) {
             Witness witness = witness(voters.get(i), nanos);
-            awaited |= witness.isAwaited(nanos, millis) && topology.isHealthy(voters.get(i));
+            awaited |= witness.isAwaited(nanos, millis) && routingTable.isHealthy(voters.get(i));
             if (!witness.isFresh(nanos, millis)) {
                 continue;
             }
@@ -166,8 +166,8 @@ final class Leases {
 
     /** Whether the client has been hearing from nodes for so long that an honest one would have told it of any change. */
     boolean isInTouch() {
-        long nanos = lane.now();
-        long millis = lane.io.wallMillis();
+        long nanos = ioThread.now();
+        long millis = ioThread.io.wallMillis();
         return witnesses.values().stream()
                 .anyMatch(witness -> witness.isFresh(nanos, millis) && nanos - witness.since >= HEARING_NANOS);
     }
@@ -188,9 +188,9 @@ final class Leases {
         if (dispute != null) {
             return dispute;
         }
-        List<Integer> voters = topology.map().seating(shard).generations().get(0);
-        String cause = voters.stream().sorted(Comparator.comparing(node -> !topology.isHealthy(node)))
-                .map(node -> witness(node, lane.now()).refusal).filter(Objects::nonNull).findFirst()
+        List<Integer> voters = routingTable.map().seating(shard).generations().get(0);
+        String cause = voters.stream().sorted(Comparator.comparing(node -> !routingTable.isHealthy(node)))
+                .map(node -> witness(node, ioThread.now()).refusal).filter(Objects::nonNull).findFirst()
                 .map(refusal -> ": " + refusal.message()).orElse("");
         return Reply.Failure.of(ErrorCode.UNAVAILABLE, "no majority of the members " + voters + " of "
                 + (shard == Shards.DIRECTORY ? "the directory" : "shard " + shard) + " answers" + cause);
@@ -206,8 +206,8 @@ final class Leases {
     }
 
     private void ask(int node, Witness witness, long nanos, long millis) {
-        Link link = topology.isMember(node) ? topology.link(node) : null;
-        if (link == null) {
+        NodeChannel channel = routingTable.isMember(node) ? routingTable.link(node) : null;
+        if (channel == null) {
             return;
         }
         witness.asking = true;
@@ -220,25 +220,25 @@ final class Leases {
             witness.awaited = false;
             answered.accept(node);
         };
-        lane.probe(link, new Request.Confirm(topology.map().version()), reply -> {
+        ioThread.probe(channel, new Request.Confirm(routingTable.map().version()), reply -> {
             if (reply instanceof Reply.Confirmation confirmation) {
                 note(witness, confirmation, nanos, millis);
-                if (confirmation.provableMap() > topology.map().version()) {
-                    fetcher.fetch(link, ended);
+                if (confirmation.provableMap() > routingTable.map().version()) {
+                    fetcher.fetch(channel, ended);
                     return;
                 }
             } else {
                 witness.refusal = (Reply.Failure) reply;
-                witness.refusedAt = lane.now();
-                witness.askAgainAt = lane.now() + RETRY_NANOS;
+                witness.refusedAt = ioThread.now();
+                witness.askAgainAt = ioThread.now() + RETRY_NANOS;
             }
             ended.run();
         });
     }
 
     private void note(Witness witness, Reply.Confirmation confirmation, long askedNanos, long askedMillis) {
-        if (!witness.isFresh(lane.now(), lane.io.wallMillis())) {
-            witness.since = lane.now();
+        if (!witness.isFresh(ioThread.now(), ioThread.io.wallMillis())) {
+            witness.since = ioThread.now();
         }
         witness.confirmedNanos = askedNanos;
         witness.confirmedMillis = askedMillis;

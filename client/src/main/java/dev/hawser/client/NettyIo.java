@@ -96,7 +96,8 @@ final class NettyIo implements Io {
             NodeConnection.Listener listener) {
         CompletableFuture<NodeConnection> opening;
         try {
-            opening = NodeConnection.open(loop, tls.get(), address, node, keyFloor, Link.GIVE_UP_MILLIS, listener);
+            opening = NodeConnection.open(loop, tls.get(), address, node, keyFloor, NodeChannel.GIVE_UP_MILLIS,
+                    listener);
         } catch (IllegalArgumentException badAddress) {
             return CompletableFuture.failedFuture(badAddress);
         }

@@ -11,8 +11,8 @@ import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Founding;
-import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TrustChain;
@@ -73,7 +73,7 @@ final class ProvenRoutes {
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
                 "it names another authority " + epoch));
         requireNotSuperseded(certificate.generation());
-        TrustChain.Generation signers = signers(chain, certificate.generation(), proof.handovers());
+        TrustChain.Generation signers = signers(chain, certificate.generation(), proof.membershipProofs());
         requireInForce(certificate.seals());
         DirectoryHead next = certificate.head();
         chain.requireMajority(signers.voters(), certificate.seals(), next.digest(cluster), "the directory's head");
@@ -93,34 +93,35 @@ final class ProvenRoutes {
     }
 
     /** A handover to a generation that is not yet known was made after all that is known, so by keys in force. */
-    private TrustChain.Generation signers(TrustChain chain, int generation, List<Handover> handovers) {
+    private TrustChain.Generation signers(TrustChain chain, int generation, List<MembershipProof> membershipProofs) {
         List<Integer> voters = known.directoryMembers().get(generation);
         if (voters != null) {
             return new TrustChain.Generation(generation, voters);
         }
-        int last = handovers.size() - 1;
-        ProofException.require(last >= 0 && handovers.get(last).control().roster().target() == generation,
+        int last = membershipProofs.size() - 1;
+        ProofException.require(
+                last >= 0 && membershipProofs.get(last).controlEntry().configuration().target() == generation,
                 "it does not show who directory generation " + generation + " are");
         int first = last;
-        while (first > 0 && !known.directoryMembers().containsKey(givenBy(handovers.get(first)))) {
+        while (first > 0 && !known.directoryMembers().containsKey(givenBy(membershipProofs.get(first)))) {
             first--;
         }
-        int start = givenBy(handovers.get(first));
+        int start = givenBy(membershipProofs.get(first));
         requireNotSuperseded(start);
         List<Integer> givers = known.directoryMembers().get(start);
         if (givers == null) {
             throw new ProofException("it does not show who directory generation " + start + " are");
         }
         TrustChain.Generation reached = new TrustChain.Generation(start, givers);
-        for (Handover handover : handovers.subList(first, last + 1)) {
-            requireInForce(handover.checkpoint().seals());
-            reached = chain.follow(reached, handover);
+        for (MembershipProof membershipProof : membershipProofs.subList(first, last + 1)) {
+            requireInForce(membershipProof.checkpoint().seals());
+            reached = chain.follow(reached, membershipProof);
         }
         return reached;
     }
 
-    private static int givenBy(Handover handover) {
-        return handover.checkpoint().claim().generation();
+    private static int givenBy(MembershipProof membershipProof) {
+        return membershipProof.checkpoint().body().generation();
     }
 
     private void requireNotSuperseded(int generation) {

@@ -20,34 +20,34 @@ final class Retries {
 
     private static final class Search {
         final long startedAt;
-        final ArrayDeque<Call> waiting = new ArrayDeque<>();
-        Call scout;
+        final ArrayDeque<PendingCall> waiting = new ArrayDeque<>();
+        PendingCall scout;
 
-        Search(Call scout, long now) {
+        Search(PendingCall scout, long now) {
             startedAt = now;
             this.scout = scout;
         }
     }
 
-    private final PriorityQueue<Call> paused = new PriorityQueue<>((a, b) -> Long.signum(a.wakeAt - b.wakeAt));
+    private final PriorityQueue<PendingCall> paused = new PriorityQueue<>((a, b) -> Long.signum(a.wakeAt - b.wakeAt));
     private final Map<Integer, Search> searches = new HashMap<>();
     private final Io io;
-    private final Consumer<Call> dispatch;
+    private final Consumer<PendingCall> dispatch;
     private final Runnable needsTimer;
 
-    Retries(Io io, Consumer<Call> dispatch, Runnable needsTimer) {
+    Retries(Io io, Consumer<PendingCall> dispatch, Runnable needsTimer) {
         this.io = io;
         this.dispatch = dispatch;
         this.needsTimer = needsTimer;
     }
 
     /** Pauses a call for longer the older it is. */
-    void pause(Call call) {
+    void pause(PendingCall call) {
         pause(call, Math.min((io.nanos() - call.startedAt) / 4, LONGEST_NANOS));
     }
 
     /** Pauses an append whose shard's leader is not to be found. */
-    void search(Call call) {
+    void search(PendingCall call) {
         Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call, io.nanos()));
         if (!holdBack(call)) {
             pause(call, Math.min((io.nanos() - search.startedAt) / 8, LONGEST_SEARCH_NANOS));
@@ -55,13 +55,13 @@ final class Retries {
     }
 
     /** Takes an append, and returns true, if another is looking for its shard's leader. */
-    boolean holdBack(Call call) {
+    boolean holdBack(PendingCall call) {
         Search search = searchFor(call);
         return search != null && !search.scout.equals(call) && search.waiting.add(call);
     }
 
     /** A node has dealt with this call, so the appends behind it can follow. */
-    void found(Call call) {
+    void found(PendingCall call) {
         Search search = searchFor(call);
         if (search != null) {
             searches.remove(call.shard);
@@ -72,12 +72,12 @@ final class Retries {
     }
 
     /** The call has ended without finding anything, so another takes over its search. */
-    void ended(Call call) {
+    void ended(PendingCall call) {
         Search search = searchFor(call);
         if (search == null || !search.scout.equals(call)) {
             return;
         }
-        for (Call next; (next = search.waiting.poll()) != null;) {
+        for (PendingCall next; (next = search.waiting.poll()) != null;) {
             if (!next.done) {
                 search.scout = next;
                 next.setback = call.setback;
@@ -89,7 +89,7 @@ final class Retries {
     }
 
     /** What the search that this call waits behind has met, if anything. */
-    Reply.@Nullable Failure setbackAhead(Call call) {
+    Reply.@Nullable Failure setbackAhead(PendingCall call) {
         Search search = searchFor(call);
         return search == null ? null : search.scout.setback;
     }
@@ -97,18 +97,18 @@ final class Retries {
     /** Dispatches the calls that are due, and returns whether any are still paused. */
     boolean wake(long now) {
         while (!paused.isEmpty() && now - paused.element().wakeAt >= 0) {
-            Call call = paused.remove();
+            PendingCall call = paused.remove();
             call.hops = 0;
             dispatch.accept(call);
         }
         return !paused.isEmpty();
     }
 
-    private @Nullable Search searchFor(Call call) {
+    private @Nullable Search searchFor(PendingCall call) {
         return searches.isEmpty() || !call.isAppend() ? null : searches.get(call.shard);
     }
 
-    private void pause(Call call, long nanos) {
+    private void pause(PendingCall call, long nanos) {
         call.wakeAt = io.nanos() + Math.max(nanos, SHORTEST_NANOS);
         paused.add(call);
         needsTimer.run();

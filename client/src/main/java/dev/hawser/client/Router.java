@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Decides, after each thing that happens to a call, whether it ends, moves on at once or waits. */
-final class Router implements Link.Observer {
+final class Router implements NodeChannel.Observer {
     private static final int HOPS = 3;
     private static final int QUICK_ATTEMPTS = 3;
     /** After this long without an answer from a node that still answers pings, another is asked as well. */
@@ -22,21 +22,21 @@ final class Router implements Link.Observer {
 
     final Retries retries;
     final Hedges hedges;
-    private final Lane lane;
-    private final Topology topology;
+    private final IoThread ioThread;
+    private final RoutingTable routingTable;
     private final RoutesFetcher fetcher;
-    private final Lookups lookups;
+    private final MetadataFetcher metadataFetcher;
     private final LeaseQueue leaseQueue;
     private final Leases leases;
 
-    Router(Lane lane, Shared shared) {
-        this.lane = lane;
-        topology = new Topology(shared, lane.io, this);
-        retries = new Retries(lane.io, this::dispatch, lane::wakeSoon);
-        hedges = new Hedges(this::overdue, lane::wakeSoon);
-        fetcher = new RoutesFetcher(lane, shared, topology, this::dispatch, this::isInTouch);
-        lookups = new Lookups(lane, shared.locations(), topology, this::dispatch);
-        leaseQueue = new LeaseQueue(lane, topology, fetcher);
+    Router(IoThread ioThread, Shared shared) {
+        this.ioThread = ioThread;
+        routingTable = new RoutingTable(shared, ioThread.io, this);
+        retries = new Retries(ioThread.io, this::dispatch, ioThread::wakeSoon);
+        hedges = new Hedges(this::overdue, ioThread::wakeSoon);
+        fetcher = new RoutesFetcher(ioThread, shared, routingTable, this::dispatch, this::isInTouch);
+        metadataFetcher = new MetadataFetcher(ioThread, shared.locations(), routingTable, this::dispatch);
+        leaseQueue = new LeaseQueue(ioThread, routingTable, fetcher);
         leases = leaseQueue.leases();
     }
 
@@ -45,34 +45,34 @@ final class Router implements Link.Observer {
     }
 
     void tick(int millis) {
-        topology.tick(millis);
+        routingTable.tick(millis);
         fetcher.tick();
         leaseQueue.tick();
     }
 
-    void dispatch(Call call) {
+    void dispatch(PendingCall call) {
         // A call that is out of time stays unsent, so that it fails for certain instead of as unknown.
-        if (call.done || expire(call, lane.now()) || !fetcher.ready(call) || !lookups.prepare(call)
+        if (call.done || expire(call, ioThread.now()) || !fetcher.ready(call) || !metadataFetcher.prepare(call)
                 || retries.holdBack(call)) {
             return;
         }
-        if (call.shard != Call.NO_SHARD) {
+        if (call.shard != PendingCall.NO_SHARD) {
             leases.renew(call.shard);
         }
-        Link link = call.pinned != 0 ? topology.link(call.pinned) : topology.choose(call);
-        if (link == null) {
+        NodeChannel channel = call.pinned != 0 ? routingTable.link(call.pinned) : routingTable.choose(call);
+        if (channel == null) {
             nowhereToGo(call);
-        } else if (link.congested()) {
-            call.setback = link.setback();
+        } else if (channel.congested()) {
+            call.setback = channel.setback();
             retries.pause(call);
         } else {
-            link.send(call);
+            channel.send(call);
             hedges.sent(call);
         }
     }
 
     @Override
-    public boolean maySend(Link link, Identity node, Call call) {
+    public boolean maySend(NodeChannel channel, Identity node, PendingCall call) {
         if (!call.needsLease) {
             return true;
         }
@@ -82,41 +82,42 @@ final class Router implements Link.Observer {
         if (verdict == Leases.Verdict.HELD) {
             return true;
         } else if (verdict != Leases.Verdict.PENDING) {
-            distrust(link, call, verdict);
+            distrust(channel, call, verdict);
         } else if (refusal != null && call.leaseTries > 0) {
-            lane.finish(call, refusal);
+            ioThread.finish(call, refusal);
         } else {
-            call.lastNode = call.shard == Call.NO_SHARD && call.leaseTries > 0 ? node.node() : call.lastNode;
+            call.lastNode = call.shard == PendingCall.NO_SHARD && call.leaseTries > 0 ? node.node() : call.lastNode;
             leaseQueue.hold(witnesses, node, call, () -> dispatch(call));
         }
         return false;
     }
 
     /** The shard whose members must confirm a node. If the call concerns none, any of several will do. */
-    private int witnessesFor(Call call, Identity node) {
-        if (call.shard != Call.NO_SHARD) {
+    private int witnessesFor(PendingCall call, Identity node) {
+        if (call.shard != PendingCall.NO_SHARD) {
             return call.shard;
         }
-        List<Integer> shards = topology.witnessShards(node.node());
+        List<Integer> shards = routingTable.witnessShards(node.node());
         int shard = shards.stream().filter(each -> leases.judge(each, node, false) == Leases.Verdict.HELD).findFirst()
                 .orElse(shards.get(call.leaseTries % shards.size()));
         leases.renew(shard);
         return shard;
     }
 
-    private void distrust(Link link, Call call, Leases.Verdict verdict) {
+    private void distrust(NodeChannel channel, PendingCall call, Leases.Verdict verdict) {
         if (verdict == Leases.Verdict.RETIRED_KEY) {
             // After a rotation the node shows its new key on the next connection.
-            link.close("shows a retired key");
-            call.setback = link.setback();
+            channel.close("shows a retired key");
+            call.setback = channel.setback();
         } else {
             call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
-                    link + " is not a member of "
-                            + (call.shard == Call.NO_SHARD ? "the cluster" : "shard " + call.shard));
+                    channel + " is not a member of "
+                            + (call.shard == PendingCall.NO_SHARD ? "the cluster" : "shard " + call.shard));
         }
         call.leaseTries++;
         if (call.pinned == 0) {
-            tryNext(call, call.shard == Call.NO_SHARD ? topology.any(call) : topology.anySuccessor(call));
+            tryNext(call,
+                    call.shard == PendingCall.NO_SHARD ? routingTable.any(call) : routingTable.anySuccessor(call));
             holdOff(call);
         } else {
             failOnceRoutesAreFresh(call);
@@ -124,21 +125,21 @@ final class Router implements Link.Observer {
     }
 
     /** Ends the call if it is out of time, and otherwise looks elsewhere if its node is taking too long. */
-    void review(Call call, long now) {
-        Link link = call.active;
-        if (call.done || expire(call, now) || link == null || call.probe) {
+    void review(PendingCall call, long now) {
+        NodeChannel channel = call.active;
+        if (call.done || expire(call, now) || channel == null || call.probe) {
             return;
         }
-        if (call.shard != Call.NO_SHARD) {
+        if (call.shard != PendingCall.NO_SHARD) {
             // The answer to a long poll needs a lease as well.
             leases.renew(call.shard);
         }
         if (now - call.sentAt > PATIENCE_NANOS + call.holdNanos()) {
-            overdue(link, call);
+            overdue(channel, call);
         }
     }
 
-    private boolean expire(Call call, long now) {
+    private boolean expire(PendingCall call, long now) {
         if (now - call.deadline < 0) {
             return false;
         }
@@ -146,11 +147,11 @@ final class Router implements Link.Observer {
         if (ahead != null) {
             call.setback = ahead;
         }
-        lane.finish(call, call.timedOut());
+        ioThread.finish(call, call.timedOut());
         return true;
     }
 
-    private void nowhereToGo(Call call) {
+    private void nowhereToGo(PendingCall call) {
         if (call.pinned == 0) {
             holdOff(call);
             return;
@@ -162,15 +163,15 @@ final class Router implements Link.Observer {
         failOnceRoutesAreFresh(call);
     }
 
-    private void failOnceRoutesAreFresh(Call call) {
-        if (lane.now() - call.startedAt > UNKNOWN_NODE_NANOS) {
-            lane.finish(call, Objects.requireNonNull(call.setback));
+    private void failOnceRoutesAreFresh(PendingCall call) {
+        if (ioThread.now() - call.startedAt > UNKNOWN_NODE_NANOS) {
+            ioThread.finish(call, Objects.requireNonNull(call.setback));
         } else {
             holdOff(call);
         }
     }
 
-    private void holdOff(Call call) {
+    private void holdOff(PendingCall call) {
         if (call.isAppend() && call.pinned == 0) {
             retries.search(call);
         } else {
@@ -180,42 +181,43 @@ final class Router implements Link.Observer {
     }
 
     @Override
-    public void replied(Link link, Identity node, Call call, Reply reply) {
+    public void replied(NodeChannel channel, Identity node, PendingCall call, Reply reply) {
         if (call.needsLease) {
             int witnesses = witnessesFor(call, node);
             Leases.Verdict verdict = leases.judge(witnesses, node, true);
             if (verdict == Leases.Verdict.PENDING) {
                 // Retirement is for good, so a node that is confirmed later was also a member when it answered.
-                leaseQueue.hold(witnesses, node, call, () -> replied(link, node, call, reply));
+                leaseQueue.hold(witnesses, node, call, () -> replied(channel, node, call, reply));
                 return;
             } else if (verdict != Leases.Verdict.HELD) {
-                lost(link, call);
+                lost(channel, call);
                 return;
             }
         }
         if (reply instanceof Reply.Failure failure) {
-            refused(link, call, failure);
+            refused(channel, call, failure);
         } else if (!call.fits(reply)) {
-            refused(link, call, Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, link + " sent the wrong kind of reply"));
-        } else if (reply instanceof Reply.Located located && !lookups.accept(call, located)) {
-            unproven(link, call);
+            refused(channel, call,
+                    Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, channel + " sent the wrong kind of reply"));
+        } else if (reply instanceof Reply.Located located && !metadataFetcher.accept(call, located)) {
+            unproven(channel, call);
         } else {
-            served(link, call, reply);
+            served(channel, call, reply);
         }
     }
 
-    private void served(Link link, Call call, Reply reply) {
-        call.attemptEnded(link, true);
-        hedges.answered(call, lane.now());
+    private void served(NodeChannel channel, PendingCall call, Reply reply) {
+        call.attemptEnded(channel, true);
+        hedges.answered(call, ioThread.now());
         if (call.isAppend() && call.pinned == 0) {
-            topology.leads(call.shard, link.node());
+            routingTable.leads(call.shard, channel.node());
         }
         if (call.request instanceof Request.Routes && !call.probe) {
-            fetcher.take(link, reply);
+            fetcher.take(channel, reply);
             if (fetcher.isInDoubt()) {
                 retries.pause(call);
             } else {
-                answer(call, topology.proven().routes);
+                answer(call, routingTable.proven().routes);
             }
         } else {
             answer(call, reply);
@@ -223,12 +225,12 @@ final class Router implements Link.Observer {
     }
 
     /** The tenant is newer than this client's head, the node is behind, or it lies. */
-    private void unproven(Link link, Call call) {
-        if (call.attemptEnded(link, false)) {
-            call.setback = Reply.Failure.of(ErrorCode.BEHIND, link + " does not prove where the tenant lives");
+    private void unproven(NodeChannel channel, PendingCall call) {
+        if (call.attemptEnded(channel, false)) {
+            call.setback = Reply.Failure.of(ErrorCode.BEHIND, channel + " does not prove where the tenant lives");
             DirectoryHead asked = call.head;
-            fetcher.fetch(link, () -> {
-                if (topology.proven().head.equals(asked)) {
+            fetcher.fetch(channel, () -> {
+                if (routingTable.proven().head.equals(asked)) {
                     retries.pause(call);
                 } else {
                     dispatch(call);
@@ -237,15 +239,15 @@ final class Router implements Link.Observer {
         }
     }
 
-    private void refused(Link link, Call call, Reply.Failure failure) {
+    private void refused(NodeChannel channel, PendingCall call, Reply.Failure failure) {
         boolean unknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
-        if (!call.attemptEnded(link, unknown)) {
+        if (!call.attemptEnded(channel, unknown)) {
             return;
         }
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, UNAVAILABLE, BEHIND -> true;
             case OUTCOME_UNKNOWN -> call.repeatable();
-            default -> needsAnotherOpinion(link, call);
+            default -> needsAnotherOpinion(channel, call);
         };
         if (!worthRetrying || call.pinned != 0 || call.probe) {
             answer(call, failure);
@@ -255,42 +257,42 @@ final class Router implements Link.Observer {
         if (failure.code() != ErrorCode.MISROUTED || call.setback == null) {
             call.setback = failure;
         }
-        int hint = topology.isProven() && topology.seats(call, failure.tryNode()) ? failure.tryNode() : 0;
-        if (failure.code() == ErrorCode.MISROUTED && topology.isProven() && (hint == 0 || call.hops > 0)) {
-            fetcher.mayBeStale(link);
+        int hint = routingTable.isProven() && routingTable.seats(call, failure.tryNode()) ? failure.tryNode() : 0;
+        if (failure.code() == ErrorCode.MISROUTED && routingTable.isProven() && (hint == 0 || call.hops > 0)) {
+            fetcher.mayBeStale(channel);
         }
         if (call.isAppend() && failure.code() == ErrorCode.BEHIND && failure.tryNode() == 0) {
             // The leader has yet to hear of this tenant or key, which must not hold up the shard's other tenants.
             retries.found(call);
-            call.hint = topology.after(call, link.node());
+            call.hint = routingTable.after(call, channel.node());
             retries.pause(call);
             return;
         }
-        moveOn(call, link.node(), hint);
+        moveOn(call, channel.node(), hint);
     }
 
     /** A lookup goes to any node, so its refusal stands only if more nodes give one than the directory can bear to lie. */
-    private boolean needsAnotherOpinion(Link link, Call call) {
+    private boolean needsAnotherOpinion(NodeChannel channel, PendingCall call) {
         if (!(call.request instanceof Request.Locate)) {
             return false;
         }
-        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(link.node())).distinct().toList();
-        int enough = Math.max(2, Shards.majority(topology.directoryMembers().size()));
-        return call.refusedBy.size() < Math.min(enough, topology.candidates(call).size());
+        call.refusedBy = Stream.concat(call.refusedBy.stream(), Stream.of(channel.node())).distinct().toList();
+        int enough = Math.max(2, Shards.majority(routingTable.directoryMembers().size()));
+        return call.refusedBy.size() < Math.min(enough, routingTable.candidates(call).size());
     }
 
-    private void moveOn(Call call, int from, int hint) {
+    private void moveOn(PendingCall call, int from, int hint) {
         int next;
         boolean atOnce;
-        if (hint != from && topology.usable(hint)) {
+        if (hint != from && routingTable.usable(hint)) {
             atOnce = call.hops++ < HOPS;
             // Nodes with different views can point at each other for ever.
-            next = atOnce ? hint : topology.any(call);
+            next = atOnce ? hint : routingTable.any(call);
         } else {
             // A hint that names a failed leader means that an election is due, and no other member knows better yet.
             atOnce = call.attempts < QUICK_ATTEMPTS && (hint == 0 || !call.isAppend());
             // With no hint, a call that any node can serve goes to one that is connected.
-            next = call.shard == Call.NO_SHARD ? 0 : topology.after(call, from);
+            next = call.shard == PendingCall.NO_SHARD ? 0 : routingTable.after(call, from);
         }
         tryNext(call, next);
         if (atOnce) {
@@ -300,27 +302,27 @@ final class Router implements Link.Observer {
         }
     }
 
-    private void tryNext(Call call, int node) {
+    private void tryNext(PendingCall call, int node) {
         if (call.isAppend()) {
-            topology.leads(call.shard, node);
+            routingTable.leads(call.shard, node);
         } else {
             call.hint = node;
         }
     }
 
-    private void answer(Call call, Reply reply) {
+    private void answer(PendingCall call, Reply reply) {
         retries.found(call);
-        lane.finish(call, reply);
+        ioThread.finish(call, reply);
     }
 
     @Override
-    public void lost(Link link, Call call) {
-        if (call.done || !call.attemptEnded(link, true)) {
+    public void lost(NodeChannel channel, PendingCall call) {
+        if (call.done || !call.attemptEnded(channel, true)) {
             return;
         }
-        call.setback = link.setback();
+        call.setback = channel.setback();
         if (!call.repeatable() || call.probe) {
-            lane.finish(call, call.setback);
+            ioThread.finish(call, call.setback);
         } else if (call.pinned != 0) {
             retries.pause(call);
         } else {
@@ -329,26 +331,26 @@ final class Router implements Link.Observer {
     }
 
     @Override
-    public void overdue(Link link, Call call) {
-        if (link.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()) {
+    public void overdue(NodeChannel channel, PendingCall call) {
+        if (channel.equals(call.active) && call.pinned == 0 && !call.probe && call.repeatable()) {
             call.abandonActive();
             if (call.request instanceof Request.Read) {
-                link.readWasOverdue(call);
+                channel.readWasOverdue(call);
             }
             if (call.setback == null) {
-                call.setback = link.setback();
+                call.setback = channel.setback();
             }
-            call.hint = topology.after(call, link.node());
+            call.hint = routingTable.after(call, channel.node());
             call.hops = 0;
             dispatch(call);
         }
     }
 
     @Override
-    public void unsent(Link link, Call call) {
-        call.setback = link.setback();
-        if (call.probe || (call.pinned != 0 && link.failedSince(call.startedAt))) {
-            lane.finish(call, call.setback);
+    public void unsent(NodeChannel channel, PendingCall call) {
+        call.setback = channel.setback();
+        if (call.probe || (call.pinned != 0 && channel.failedSince(call.startedAt))) {
+            ioThread.finish(call, call.setback);
         } else {
             dispatch(call);
         }

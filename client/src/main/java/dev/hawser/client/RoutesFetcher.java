@@ -33,14 +33,14 @@ final class RoutesFetcher {
     private static final long SURVEY_HOLDS_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS / 2);
     private static final int MAX_FETCHES = 8;
 
-    private final Lane lane;
+    private final IoThread ioThread;
     private final Shared shared;
-    private final Topology topology;
-    private final Consumer<Call> dispatch;
+    private final RoutingTable routingTable;
+    private final Consumer<PendingCall> dispatch;
     private final BooleanSupplier inTouch;
     /** The nodes that are being asked, and what waits for each one's answer. */
-    private final Map<Link, List<Runnable>> fetching = new LinkedHashMap<>();
-    private List<Call> waiting = new ArrayList<>();
+    private final Map<NodeChannel, List<Runnable>> fetching = new LinkedHashMap<>();
+    private List<PendingCall> waiting = new ArrayList<>();
     private @Nullable SeedSurvey survey;
     private long firstProofAt;
     private boolean surveyed;
@@ -52,21 +52,22 @@ final class RoutesFetcher {
     private long fetchedAt;
     private long hintsAskedAt;
 
-    RoutesFetcher(Lane lane, Shared shared, Topology topology, Consumer<Call> dispatch, BooleanSupplier inTouch) {
+    RoutesFetcher(IoThread ioThread, Shared shared, RoutingTable routingTable, Consumer<PendingCall> dispatch,
+            BooleanSupplier inTouch) {
         this.inTouch = inTouch;
-        this.lane = lane;
+        this.ioThread = ioThread;
         this.shared = shared;
-        this.topology = topology;
+        this.routingTable = routingTable;
         this.dispatch = dispatch;
-        fetchedAt = lane.now();
+        fetchedAt = ioThread.now();
         surveyedAt = fetchedAt - SURVEY_HOLDS_NANOS;
         hintsAskedAt = fetchedAt - WHEN_STUCK_NANOS;
     }
 
     /** Returns true if the call can be routed. Otherwise it is dispatched again, or failed, when that changes. */
-    boolean ready(Call call) {
-        topology.follow(shared.proven().get());
-        if (topology.isProven()) {
+    boolean ready(PendingCall call) {
+        routingTable.follow(shared.proven().get());
+        if (routingTable.isProven()) {
             // New routes can close a connection, which would leave an operation that is under way on it unknown.
             if (call.repeatable()) {
                 fetchFromAny(ROUTINE_NANOS);
@@ -86,7 +87,7 @@ final class RoutesFetcher {
     void tick() {
         if (survey != null) {
             reviewSurvey();
-        } else if (!waiting.isEmpty() || (dispute != null && lane.now() - surveyedAt >= WHEN_STUCK_NANOS)) {
+        } else if (!waiting.isEmpty() || (dispute != null && ioThread.now() - surveyedAt >= WHEN_STUCK_NANOS)) {
             startSurvey();
         }
     }
@@ -101,32 +102,32 @@ final class RoutesFetcher {
     }
 
     private SeedSurvey startSurvey() {
-        ProvenRoutes held = topology.isProven() ? topology.proven() : null;
+        ProvenRoutes held = routingTable.isProven() ? routingTable.proven() : null;
         SeedSurvey started = new SeedSurvey(Hash.parse(shared.cluster()), shared.retirements(), held);
         Request question = new Request.ProveRoutes(held == null ? Request.ProveRoutes.NOTHING : held.map.version());
         survey = started;
-        topology.toSurvey().forEach(seed -> ask(seed, question, () -> {}));
+        routingTable.toSurvey().forEach(seed -> ask(seed, question, () -> {}));
         return started;
     }
 
-    private void add(SeedSurvey current, Link link, Reply reply) {
-        firstProofAt = current.hasProof() ? firstProofAt : lane.now();
-        check(link, reply, current::add);
+    private void add(SeedSurvey current, NodeChannel channel, Reply reply) {
+        firstProofAt = current.hasProof() ? firstProofAt : ioThread.now();
+        check(channel, reply, current::add);
         reviewSurvey();
     }
 
     private void reviewSurvey() {
         SeedSurvey ending = survey;
         if (ending == null || !(fetching.isEmpty() || (ending.hasProof()
-                && (lane.now() - firstProofAt > SURVEY_NANOS
-                        || fetching.keySet().stream().allMatch(Link::inTrouble))))) {
+                && (ioThread.now() - firstProofAt > SURVEY_NANOS
+                        || fetching.keySet().stream().allMatch(NodeChannel::inTrouble))))) {
             return;
         }
         survey = null;
         surveyed = true;
-        fetchedAt = lane.now();
+        fetchedAt = ioThread.now();
         surveyedAt = fetchedAt;
-        surveyedAtMillis = lane.io.wallMillis();
+        surveyedAtMillis = ioThread.io.wallMillis();
         if (ending.hasProof()) {
             try {
                 publish(ending.newest());
@@ -137,12 +138,12 @@ final class RoutesFetcher {
                 dispute = setback;
             }
         }
-        List<Call> calls = waiting;
+        List<PendingCall> calls = waiting;
         waiting = new ArrayList<>();
-        for (Call call : calls) {
-            call.setback = topology.isProven() ? null : setback;
-            if (topology.unreachableSince(call.startedAt)) {
-                lane.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
+        for (PendingCall call : calls) {
+            call.setback = routingTable.isProven() ? null : setback;
+            if (routingTable.unreachableSince(call.startedAt)) {
+                ioThread.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
                         "no seed node answers; check that the cluster is running and that the profile is its own"
                                 + (setback == null ? "" : ". Last, " + setback.message())));
             } else {
@@ -152,9 +153,9 @@ final class RoutesFetcher {
     }
 
     /** A node may have newer routes than this lane. */
-    void mayBeStale(Link link) {
-        if (lane.now() - fetchedAt >= WHEN_STALE_NANOS) {
-            fetch(link, () -> {});
+    void mayBeStale(NodeChannel channel) {
+        if (ioThread.now() - fetchedAt >= WHEN_STALE_NANOS) {
+            fetch(channel, () -> {});
         }
     }
 
@@ -164,59 +165,59 @@ final class RoutesFetcher {
     }
 
     private void fetchFromAny(long gapNanos) {
-        if (lane.now() - fetchedAt >= gapNanos && topology.isProven()) {
-            fetchedAt = lane.now();
+        if (ioThread.now() - fetchedAt >= gapNanos && routingTable.isProven()) {
+            fetchedAt = ioThread.now();
             // A seed may be the only node left that this client knows; a member, the only honest one.
-            topology.anySeedAndMember().forEach(link -> fetch(link, () -> {}));
+            routingTable.anySeedAndMember().forEach(channel -> fetch(channel, () -> {}));
         }
     }
 
     /** Runs {@code then} once the node's proof has been taken, or it has failed to give one. */
-    void fetch(Link link, Runnable then) {
-        if (fetching.size() >= MAX_FETCHES && !fetching.containsKey(link)) {
+    void fetch(NodeChannel channel, Runnable then) {
+        if (fetching.size() >= MAX_FETCHES && !fetching.containsKey(channel)) {
             then.run();
             return;
         }
-        fetchedAt = lane.now();
-        ask(link, new Request.ProveRoutes(topology.map().version()), then);
+        fetchedAt = ioThread.now();
+        ask(channel, new Request.ProveRoutes(routingTable.map().version()), then);
     }
 
     /** Joins the question that the node already has, if there is one. */
-    private void ask(Link link, Request question, Runnable then) {
-        List<Runnable> waiters = fetching.computeIfAbsent(link, key -> new ArrayList<>());
+    private void ask(NodeChannel channel, Request question, Runnable then) {
+        List<Runnable> waiters = fetching.computeIfAbsent(channel, key -> new ArrayList<>());
         waiters.add(then);
         if (waiters.size() == 1) {
-            lane.probe(link, question, reply -> {
-                fetching.remove(link);
-                take(link, reply);
+            ioThread.probe(channel, question, reply -> {
+                fetching.remove(channel);
+                take(channel, reply);
                 waiters.forEach(Runnable::run);
             });
         }
     }
 
     /** Takes the routes from a reply, if it proves later ones. */
-    void take(Link link, Reply reply) {
+    void take(NodeChannel channel, Reply reply) {
         ProvenRoutes held = shared.proven().get();
         if (survey != null) {
-            add(survey, link, reply);
+            add(survey, channel, reply);
         } else if (held != null && dispute == null) {
-            check(link, reply, encoded -> {
+            check(channel, reply, encoded -> {
                 ProvenRoutes next = held.advance(RoutesProof.decode(encoded));
                 if (next.equals(held) || hasJustSurveyed() || inTouch.getAsBoolean()) {
                     publish(next);
                 } else {
-                    add(startSurvey(), link, reply);
+                    add(startSurvey(), channel, reply);
                 }
             });
         }
     }
 
     private boolean hasJustSurveyed() {
-        return lane.now() - surveyedAt < SURVEY_HOLDS_NANOS
-                && TimeUnit.MILLISECONDS.toNanos(lane.io.wallMillis() - surveyedAtMillis) < SURVEY_HOLDS_NANOS;
+        return ioThread.now() - surveyedAt < SURVEY_HOLDS_NANOS
+                && TimeUnit.MILLISECONDS.toNanos(ioThread.io.wallMillis() - surveyedAtMillis) < SURVEY_HOLDS_NANOS;
     }
 
-    private void check(Link link, Reply reply, Consumer<byte[]> verify) {
+    private void check(NodeChannel channel, Reply reply, Consumer<byte[]> verify) {
         try {
             if (reply instanceof Reply.RoutesProof proof) {
                 verify.accept(proof.proof());
@@ -224,23 +225,24 @@ final class RoutesFetcher {
                 setback = failure;
             }
         } catch (ProofException | MalformedException e) {
-            setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, link + " does not prove its routes: " + e.getMessage());
+            setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    channel + " does not prove its routes: " + e.getMessage());
         }
     }
 
     private void publish(ProvenRoutes routes) {
-        topology.follow(shared.proven().accumulateAndGet(routes,
+        routingTable.follow(shared.proven().accumulateAndGet(routes,
                 (held, next) -> held == null || next.head.version() > held.head.version() ? next : held));
     }
 
     /** An operator's call wants a node that no certificate names yet, as when the directory has no quorum. */
     void askForAddresses() {
-        if (lane.now() - hintsAskedAt >= WHEN_STUCK_NANOS) {
-            hintsAskedAt = lane.now();
-            for (Link seed : topology.seeds()) {
-                lane.probe(seed, Request.Routes.KEYLESS, reply -> {
+        if (ioThread.now() - hintsAskedAt >= WHEN_STUCK_NANOS) {
+            hintsAskedAt = ioThread.now();
+            for (NodeChannel seed : routingTable.seeds()) {
+                ioThread.probe(seed, Request.Routes.KEYLESS, reply -> {
                     if (reply instanceof Reply.Routes hints) {
-                        topology.addUnproven(hints.nodes());
+                        routingTable.addUnproven(hints.nodes());
                     }
                 });
             }

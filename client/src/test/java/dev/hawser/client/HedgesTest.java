@@ -12,12 +12,13 @@ import org.junit.jupiter.api.Test;
 class HedgesTest {
     private static final long MILLI = 1_000_000;
 
-    private final List<Call> late = new ArrayList<>();
-    private final Hedges hedges = new Hedges((link, call) -> late.add(call), () -> {});
+    private final List<PendingCall> late = new ArrayList<>();
+    private final Hedges hedges = new Hedges((channel, call) -> late.add(call), () -> {});
 
-    private Call send(int limit, String token) {
-        Call call = new Call(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, true, 0, 0, reply -> {});
-        call.active = new Link(1, "", null, null, null, new NettyIo(null));
+    private PendingCall send(int limit, String token) {
+        PendingCall call = new PendingCall(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, true, 0, 0,
+                reply -> {});
+        call.active = new NodeChannel(1, "", null, null, null, new NettyIo(null));
         call.attempts = 1;
         hedges.sent(call);
         return call;
@@ -28,7 +29,7 @@ class HedgesTest {
         send(1, null);
         send(1000, "token");
         send(1, "token").active = null;
-        Call waiting = send(1, "token");
+        PendingCall waiting = send(1, "token");
         assertTrue(hedges.wake(MILLI));
         assertEquals(List.of(), late);
         assertFalse(hedges.wake(10 * MILLI));
@@ -38,7 +39,7 @@ class HedgesTest {
     @Test
     void whenEveryReadIsSlowNoneIsLate() {
         for (int i = 0; i < 50; i++) {
-            Call call = send(1, "token");
+            PendingCall call = send(1, "token");
             call.active = null;
             hedges.answered(call, 40 * MILLI);
         }

@@ -4,8 +4,8 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
@@ -71,7 +71,8 @@ final class MockAuthority {
     List<Seal> seals(Hash statement, List<Integer> signers, long rank) {
         Hash cluster = genesis.cluster();
         return signers.stream().map(node -> new Signer(cluster,
-                Enrolment.issue(cluster, signingKey, node, rank, signingKey.publicKey()), signingKey).seal(statement))
+                KeyCertificate.issue(cluster, signingKey, node, rank, signingKey.publicKey()), signingKey)
+                .seal(statement))
                 .toList();
     }
 

@@ -11,18 +11,18 @@ import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.TermProof;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
-import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TenantProof;
@@ -75,13 +75,13 @@ class PastGenerationTest extends ClientFixture {
     }
 
     private RoutesProof honest() {
-        return proof(5, 1, PRESENT, PRESENT, List.of(handover(1, PRESENT)));
+        return proof(5, 1, PRESENT, PRESENT, List.of(membershipProof(1, PRESENT)));
     }
 
     /** Routes in their own name, and in that of a generation which they invent. Each holds for a first-day client. */
     private List<RoutesProof> forgeries() {
         List<RoutesProof> forged = List.of(proof(1000, 0, LIARS, List.of(1), List.of()),
-                proof(1000, 7, List.of(1), List.of(1), List.of(handover(7, List.of(1)))));
+                proof(1000, 7, List.of(1), List.of(1), List.of(membershipProof(7, List.of(1)))));
         forged.forEach(each -> assertEquals(1000, founding(Retirements.NONE).advance(each).head.version()));
         return forged;
     }
@@ -91,27 +91,28 @@ class PastGenerationTest extends ClientFixture {
     }
 
     private RoutesProof proof(long version, int generation, List<Integer> directory, List<Integer> shard,
-            List<Handover> handovers) {
+            List<MembershipProof> membershipProofs) {
         ClusterMap map = new ClusterMap(version, cluster.map().nodes(), List.of(
                 new ClusterMap.Seating(generation, List.of(directory)), new ClusterMap.Seating(0, List.of(shard))));
         DirectoryHead head = new DirectoryHead(version, ClusterMap.digest(map.encode()), 1,
                 TenantProof.leaf(Hash.ZERO, "t", MockCluster.SHARDS));
-        return new RoutesProof(cluster.authority.genesis.encode(), List.of(), handovers,
+        return new RoutesProof(cluster.authority.genesis.encode(), List.of(), membershipProofs,
                 new HeadCertificate(head, generation, cluster.authority.seals(head.digest(id()), directory, 1)),
                 map.encode());
     }
 
-    private Handover handover(int target, List<Integer> incoming) {
-        Roster roster = new Roster(0, FOUNDERS, target, incoming, false,
-                Roster.nodesOf(FOUNDERS, incoming).stream().map(node -> new Roster.Member(node, 0, 0)).toList());
-        Control control = new Control(roster, 0, new TermProof(
-                new Ballot(Shards.DIRECTORY, 1, true, 1, 7, Position.origin(id(), Shards.DIRECTORY),
+    private MembershipProof membershipProof(int target, List<Integer> incoming) {
+        Configuration configuration = new Configuration(0, FOUNDERS, target, incoming, false,
+                Configuration.nodesOf(FOUNDERS, incoming).stream().map(node -> new Configuration.Member(node, 0, 0))
+                        .toList());
+        ControlEntry controlEntry = new ControlEntry(configuration, 0, new ElectionCertificate(
+                new Ballot(Shards.DIRECTORY, 1, false, 1, 7, Position.origin(id(), Shards.DIRECTORY),
                         new Electorate(0, 0)),
                 List.of()));
-        Header header = new Header(Shards.DIRECTORY, 1, 1, Hash.ZERO, Hash.ZERO, control.digest());
-        Claim claim = new Claim(Shards.DIRECTORY, header.position(id()), 0);
-        return new Handover(header, control, List.of(),
-                new Checkpoint(claim, cluster.authority.seals(claim.digest(id()), LIARS, 1)));
+        Header header = new Header(Shards.DIRECTORY, 1, 1, Hash.ZERO, Hash.ZERO, controlEntry.digest());
+        CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, header.position(id()), 0);
+        return new MembershipProof(header, controlEntry, List.of(),
+                new Checkpoint(body, cluster.authority.seals(body.digest(id()), LIARS, 1)));
     }
 
     private Hash id() {

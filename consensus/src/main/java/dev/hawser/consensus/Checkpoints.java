@@ -6,9 +6,9 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +26,10 @@ final class Checkpoints {
     private static final int MAX_DEFERRED = 64;
 
     /** {@code awaited} are the members whose seals are wanted even after a majority has signed. */
-    private record Gathering(Claim claim, long startedAt, Map<Integer, Seal> seals, Set<Integer> awaited,
+    private record Gathering(CheckpointBody body, long startedAt, Map<Integer, Seal> seals, Set<Integer> awaited,
             Consumer<@Nullable Checkpoint> then) {}
 
-    private record Ask(int from, Claim claim) {}
+    private record Ask(int from, CheckpointBody body) {}
 
     private final Replica replica;
     private final List<Gathering> gatherings = new ArrayList<>(0);
@@ -56,9 +56,10 @@ final class Checkpoints {
     }
 
     private Gathering begin(Position position, Predicate<Integer> awaited, Consumer<@Nullable Checkpoint> then) {
-        Claim claim = new Claim(replica.shard, position, replica.chain.committedRoster().generation());
-        Gathering gathering = new Gathering(claim, replica.host.now(), new TreeMap<>(),
-                voters(claim).stream().filter(awaited).collect(Collectors.toCollection(TreeSet::new)), then);
+        CheckpointBody body = new CheckpointBody(replica.shard, position,
+                replica.log.committedConfiguration().generation());
+        Gathering gathering = new Gathering(body, replica.host.now(), new TreeMap<>(),
+                voters(body).stream().filter(awaited).collect(Collectors.toCollection(TreeSet::new)), then);
         gatherings.add(gathering);
         ask(gathering);
         return gathering;
@@ -66,24 +67,24 @@ final class Checkpoints {
 
     private void ask(Gathering gathering) {
         askedAt = replica.host.now();
-        for (int node : voters(gathering.claim)) {
+        for (int node : voters(gathering.body)) {
             if (gathering.seals.containsKey(node)) {
                 continue;
             }
             if (node == replica.host.self()) {
-                onAsk(node, gathering.claim);
+                onAsk(node, gathering.body);
             } else {
-                replica.host.send(node, new Message.AskAttest(replica.shard, gathering.claim));
+                replica.host.send(node, new Message.CosignRequest(replica.shard, gathering.body));
             }
         }
     }
 
     @Nullable
-    Rejection onAsk(int from, Claim claim) {
-        if (!voters(claim).contains(replica.host.self())) {
+    Rejection onAsk(int from, CheckpointBody body) {
+        if (!voters(body).contains(replica.host.self())) {
             return Rejection.UNORDERED_ROSTER;
         }
-        Ask ask = new Ask(from, claim);
+        Ask ask = new Ask(from, body);
         if (!answer(ask) && !deferred.contains(ask)) {
             if (deferred.size() == MAX_DEFERRED) {
                 deferred.removeFirst();
@@ -100,15 +101,15 @@ final class Checkpoints {
     }
 
     private boolean answer(Ask ask) {
-        if (!canAttest(ask.claim)) {
+        if (!canCosign(ask.body)) {
             return false;
         }
         Host host = replica.host;
-        host.seal(ask.claim.digest(host.membership().cluster()), seal -> {
+        host.seal(ask.body.digest(host.membership().cluster()), seal -> {
             if (ask.from == host.self()) {
-                onAttest(ask.claim, seal);
+                onCosignature(ask.body, seal);
             } else {
-                host.send(ask.from, new Message.Attest(replica.shard, ask.claim, seal));
+                host.send(ask.from, new Message.Cosignature(replica.shard, ask.body, seal));
             }
         });
         return true;
@@ -118,25 +119,27 @@ final class Checkpoints {
      * A replica seals what it knows to be committed, and also what it would ack towards that very majority. So a
      * checkpoint proves a commit either way, and members that reach only the leader can still make one.
      */
-    private boolean canAttest(Claim claim) {
-        Chain chain = replica.chain;
-        Position position = claim.position();
-        if (chain.committedRoster().generation() < claim.generation() || !chain.holds(position)) {
+    private boolean canCosign(CheckpointBody body) {
+        RaftLog log = replica.log;
+        Position position = body.position();
+        if (log.committedConfiguration().generation() < body.generation() || !log.holds(position)) {
             return false;
         }
-        return position.index() <= chain.committedIndex() || (replica.voice().standing() == Standing.SURE
-                && position.term() == replica.term() && position.index() <= chain.synced().index()
-                && chain.roster().electorate().equals(new Electorate(claim.generation(), claim.generation())));
+        return position.index() <= log.committedIndex()
+                || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                        && position.term() == replica.term() && position.index() <= log.synced().index()
+                        && log.configuration().electorate()
+                                .equals(new Electorate(body.generation(), body.generation())));
     }
 
     @Nullable
-    Rejection onAttest(Claim claim, Seal seal) {
-        List<Integer> voters = voters(claim);
+    Rejection onCosignature(CheckpointBody body, Seal seal) {
+        List<Integer> voters = voters(body);
         if (!voters.contains(seal.node())) {
             return Rejection.NOT_MEMBER;
         }
         for (Gathering gathering : List.copyOf(gatherings)) {
-            if (gathering.claim.equals(claim)) {
+            if (gathering.body.equals(body)) {
                 gathering.seals.put(seal.node(), seal);
                 finishIfSigned(gathering);
             }
@@ -145,14 +148,14 @@ final class Checkpoints {
     }
 
     private void finishIfSigned(Gathering gathering) {
-        if (gathering.seals.size() >= Shards.majority(voters(gathering.claim).size())
+        if (gathering.seals.size() >= Shards.majority(voters(gathering.body).size())
                 && gathering.seals.keySet().containsAll(gathering.awaited) && gatherings.remove(gathering)) {
-            gathering.then.accept(new Checkpoint(gathering.claim, List.copyOf(gathering.seals.values())));
+            gathering.then.accept(new Checkpoint(gathering.body, List.copyOf(gathering.seals.values())));
         }
     }
 
-    private List<Integer> voters(Claim claim) {
-        return Objects.requireNonNullElse(replica.host.membership().voters(replica.shard, claim.generation()),
+    private List<Integer> voters(CheckpointBody body) {
+        return Objects.requireNonNullElse(replica.host.membership().voters(replica.shard, body.generation()),
                 List.of());
     }
 

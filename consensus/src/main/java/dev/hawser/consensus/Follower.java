@@ -1,21 +1,24 @@
 package dev.hawser.consensus;
 
-import dev.hawser.consensus.Chain.Reign;
+import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.Tip;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Takes entries from the term's leader, and asks for what is missing. Its {@link Watch} acts when there is none. */
+/**
+ * Takes entries from the term's leader, and asks for what is missing. Its {@link ElectionTimer} acts when there is
+ * none.
+ */
 final class Follower implements Role {
     /** An uncommitted tail this long is worth a checkpoint, without waiting for the acks ahead of it to match. */
     private static final int LONG_TAIL = 2048;
@@ -23,8 +26,8 @@ final class Follower implements Role {
 
     private final Replica replica;
     private final Host host;
-    private final Chain chain;
-    final Watch watch;
+    private final RaftLog log;
+    final ElectionTimer electionTimer;
 
     /** How far this log is known to match the leader's, while it does not yet reach the leader's term. */
     private long agreed;
@@ -34,48 +37,48 @@ final class Follower implements Role {
     private long commitSeenAt;
     private long remindedAt;
 
-    Follower(Replica replica, @Nullable Campaign campaign) {
+    Follower(Replica replica, @Nullable Candidate campaign) {
         this.replica = replica;
         host = replica.host;
-        chain = replica.chain;
+        log = replica.log;
         remindedAt = host.now();
-        watch = new Watch(replica, campaign);
+        electionTimer = new ElectionTimer(replica, campaign);
     }
 
     @Nullable
     Rejection onAppend(Peer from, Message.Append append) {
-        List<Run> runs = append.runs();
-        if (runs.getFirst().first().index() > chain.lastIndex() + 1) {
+        List<SealedBatch> batches = append.batches();
+        if (batches.getFirst().first().index() > log.lastIndex() + 1) {
             askResend(agreed());
             return null;
         }
         int known = 0;
-        while (known < runs.size() && chain.holds(runs.get(known).last().position())) {
+        while (known < batches.size() && log.holds(batches.get(known).last().position())) {
             known++;
         }
-        List<Run> fresh = runs.subList(known, runs.size());
+        List<SealedBatch> fresh = batches.subList(known, batches.size());
         Rejection rejection = fresh.isEmpty() ? null : check(from, fresh);
         if (rejection != null) {
             return rejection;
         }
-        watch.heardLeader();
+        electionTimer.heardLeader();
         if (fresh.isEmpty()) {
             replica.ackSoon();
-        } else if (!takesEntries() && fresh.stream().anyMatch(run -> run.first().body() instanceof Batch)) {
+        } else if (!takesEntries() && fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch)) {
             return null;
         }
-        boolean free = fresh.isEmpty() || TailBudget.isFree(chain, fresh);
+        boolean free = fresh.isEmpty() || TailBudget.isFree(log, fresh);
         if (!free && !hasRoom()) {
             return null;
         }
-        agreed = Math.max(agreed, runs.getLast().last().index());
-        for (Run run : fresh) {
-            replica.append(run);
+        agreed = Math.max(agreed, batches.getLast().last().index());
+        for (SealedBatch batch : fresh) {
+            replica.append(batch);
             if (!free) {
-                replica.charge(from.node(), run);
+                replica.charge(from.node(), batch);
             }
         }
-        if (chain.lastIndex() - Math.max(chain.committedIndex(), proofAskedAt) > LONG_TAIL) {
+        if (log.lastIndex() - Math.max(log.committedIndex(), proofAskedAt) > LONG_TAIL) {
             askProof();
         }
         return null;
@@ -90,70 +93,71 @@ final class Follower implements Role {
     /** Without room the way on is a commit, which frees some. */
     private boolean hasRoom() {
         boolean room = host.tails().hasRoom(replica, replica.leader());
-        if (!room && proofAskedAt < chain.lastIndex()) {
+        if (!room && proofAskedAt < log.lastIndex()) {
             askProof();
         }
         return room;
     }
 
-    private @Nullable Rejection check(Peer from, List<Run> runs) {
-        Entry first = runs.getFirst().first();
-        Position before = chain.position(first.index() - 1);
+    private @Nullable Rejection check(Peer from, List<SealedBatch> batches) {
+        Entry first = batches.getFirst().first();
+        Position before = log.position(first.index() - 1);
         if (before == null || !first.follows(before)) {
-            askResend(agreed() < first.index() - 1 ? agreed() : chain.committedIndex());
+            askResend(agreed() < first.index() - 1 ? agreed() : log.committedIndex());
             return Rejection.BROKEN_CHAIN;
         }
-        if (first.index() <= chain.lastIndex()) {
-            Rejection conflict = checkReplacement(from, runs);
+        if (first.index() <= log.lastIndex()) {
+            Rejection conflict = checkReplacement(from, batches);
             if (conflict != null) {
                 return conflict;
             }
         }
-        Reign reign = chain.reignAt(before.index());
-        for (Run run : runs) {
-            if (run.first().term() == replica.term() && run.seal().node() != from.node()) {
+        ActiveConfiguration activeConfiguration = log.activeConfigurationAt(before.index());
+        for (SealedBatch batch : batches) {
+            if (batch.first().term() == replica.term() && batch.seal().node() != from.node()) {
                 return Rejection.NOT_LEADER;
             }
-            Rejection rejection = Succession.check(reign, before, run, host.membership());
+            Rejection rejection = AppendRules.check(activeConfiguration, before, batch, host.membership());
             if (rejection != null) {
                 return rejection;
             }
-            if (run.first().body() instanceof Control control) {
-                reign = Reign.of(run.first(), control);
+            if (batch.first().body() instanceof ControlEntry controlEntry) {
+                activeConfiguration = ActiveConfiguration.of(batch.first(), controlEntry);
             }
-            before = run.last().position();
+            before = batch.last().position();
         }
         return null;
     }
 
     /** Entries give way only to a chain that reaches a later term than theirs: its election proves them uncommitted. */
-    private @Nullable Rejection checkReplacement(Peer from, List<Run> runs) {
-        Run run = runs.getFirst();
-        long before = run.first().index() - 1;
-        for (Entry theirs : run.entries()) {
-            Position mine = chain.position(theirs.index());
+    private @Nullable Rejection checkReplacement(Peer from, List<SealedBatch> batches) {
+        SealedBatch batch = batches.getFirst();
+        long before = batch.first().index() - 1;
+        for (Entry theirs : batch.entries()) {
+            Position mine = log.position(theirs.index());
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
-                    && mine.term() == replica.term() && run.seal().node() == from.node()) {
-                Tip tip = chain.tip();
-                if (tip != null && tip.seal().signer().rank() < from.keyRank() && chain.canCutAfter(before)) {
+                    && mine.term() == replica.term() && batch.seal().node() == from.node()) {
+                SignedHead signedHead = log.tip();
+                if (signedHead != null && signedHead.seal().signer().rank() < from.keyRank()
+                        && log.canCutAfter(before)) {
                     // A retired key's holder may have fed this replica before it knew. The leader's newer key is not
                     // to blame, and overrules that once the directory shows the retirement.
-                    return host.membership().keyFloor(from.node()) > tip.seal().signer().rank()
+                    return host.membership().keyFloor(from.node()) > signedHead.seal().signer().rank()
                             ? null
                             : Rejection.CONFLICT;
                 }
-                replica.distrust(run.seal());
+                replica.distrust(batch.seal());
                 if (replica.distrusts(from.node(), from.keyRank())) {
-                    watch.dismissLeader();
+                    electionTimer.dismissLeader();
                 }
-                replica.observer.equivocated(run, theirs.index());
+                replica.observer.equivocated(batch, theirs.index());
                 return Rejection.EQUIVOCATION;
             }
         }
-        if (!chain.canCutAfter(before) || chain.holds(run.first().position())) {
+        if (!log.canCutAfter(before) || log.holds(batch.first().position())) {
             return Rejection.CONFLICT;
         }
-        if (runs.getLast().last().term() <= chain.lastTerm()) {
+        if (batches.getLast().last().term() <= log.lastTerm()) {
             askResend(before);
             return Rejection.CONFLICT;
         }
@@ -162,7 +166,7 @@ final class Follower implements Role {
 
     /** The leader asks where this log ends, having sent everything through {@code sent}. */
     void onProbe(long sent) {
-        watch.heardLeader();
+        electionTimer.heardLeader();
         // A leader that gets no answer gives up its term, so a replica that must wait for room still acks.
         if (agreed() < sent && host.tails().hasRoom(replica, replica.leader())) {
             askResend(agreed());
@@ -172,9 +176,9 @@ final class Follower implements Role {
     }
 
     private long agreed() {
-        return chain.lastTerm() == replica.term()
-                ? chain.lastIndex()
-                : Math.max(agreed, chain.committedIndex());
+        return log.lastTerm() == replica.term()
+                ? log.lastIndex()
+                : Math.max(agreed, log.committedIndex());
     }
 
     private void askResend(long after) {
@@ -189,37 +193,37 @@ final class Follower implements Role {
     }
 
     private void askProof() {
-        proofAskedAt = chain.lastIndex();
+        proofAskedAt = log.lastIndex();
         host.send(replica.leader(), replica.ack(-1, true, 0));
     }
 
     @Nullable
     Rejection onResign(Message.Resign resign) {
-        watch.leaderResigned(resign.successor());
+        electionTimer.leaderResigned(resign.successor());
         return null;
     }
 
     @Nullable
-    Rejection onGrant(Message.Grant grant) {
-        watch.onGrant(grant);
+    Rejection onGrant(Message.VoteResponse voteResponse) {
+        electionTimer.onGrant(voteResponse);
         return null;
     }
 
     @Override
-    public void listParts(List<Object> parts) {
-        Collections.addAll(parts, this, watch);
+    public void addPrefetchTargets(List<Object> parts) {
+        Collections.addAll(parts, this, electionTimer);
     }
 
     @Override
     public boolean isLed() {
-        return watch.isLed();
+        return electionTimer.isLed();
     }
 
     @Override
     public boolean tick() {
-        long commit = chain.committedIndex();
-        boolean atRest = commit == chain.lastIndex();
-        if (commit != commitSeen || (atRest && replica.voice().standing() == Standing.SURE)) {
+        long commit = log.committedIndex();
+        boolean atRest = commit == log.lastIndex();
+        if (commit != commitSeen || (atRest && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
             commitSeen = commit;
             commitSeenAt = host.now();
         } else if (host.now() - commitSeenAt > commitPatience() && isLed()) {
@@ -233,18 +237,19 @@ final class Follower implements Role {
                 askProof();
             }
         }
-        if (replica.voice().standing() != Standing.SURE && host.now() - remindedAt > host.timing().patience()) {
+        if (replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED
+                && host.now() - remindedAt > host.timing().patience()) {
             // A late ack from this node's last boot can leave the leader thinking that all is well here.
             remindedAt = host.now();
             replica.ackSoon();
         }
-        return watch.tick();
+        return electionTimer.tick();
     }
 
     /** Old entries bring no acks. Thousands of replicas may be copying them, and none answers anybody yet. */
     private long commitPatience() {
-        boolean copying = chain.lastIndex() - chain.committedIndex() >= COPIED_TAIL
-                && replica.voice().standing() != Standing.SURE;
+        boolean copying = log.lastIndex() - log.committedIndex() >= COPIED_TAIL
+                && replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED;
         return copying ? host.timing().patience() : host.resendAfter();
     }
 }

@@ -4,8 +4,8 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,7 @@ public interface Host {
     void flushSoon(Replica replica);
 
     /** Stores a run, dropping the shard's entries from its first index on. */
-    void append(Run run);
+    void append(SealedBatch batch);
 
     /** Whether there is disk space for entries. */
     boolean canAppend();
@@ -55,7 +55,7 @@ public interface Host {
 
     TailBudget tails();
 
-    void save(int shard, Promise promise);
+    void save(int shard, HardState hardState);
 
     /** Runs the task once everything appended or saved so far is durable. */
     void afterSync(Runnable task);
@@ -72,16 +72,16 @@ public interface Host {
      *
      * @param pastTerm read on until an entry of a later term than this, even past the usual size
      */
-    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then);
+    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then);
 
     /** Takes a place among the elections that this node runs at once, if one is free. */
     boolean mayStand(boolean preferred);
 
     /**
-     * Whether a leader may start a hand-over or an unhurried roster change now. These are rationed, so that thousands
-     * of shards do not do so together and hold up appends.
+     * Whether a leader may start a hand-over or an unhurried configuration change now. These are rationed, so that
+     * thousands of shards do not do so together and hold up appends.
      */
-    boolean mayStartChore();
+    boolean mayStartBackgroundChange();
 
     /** The same for copying a healthy shard to new members, which costs far more, and so is rarer the busier the node. */
     boolean mayStartCopy();

@@ -23,16 +23,19 @@ final class Inbox {
                     follower -> follower.onAppend(from, append));
             case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
                     follower -> follower.onResign(resign));
-            case Message.ShowTerm show -> onShowTerm(replica, from.node(), show);
-            case Message.Canvass canvass -> Voter.onCanvass(replica, canvass);
-            case Message.Grant grant -> replica.role() instanceof Follower follower ? follower.onGrant(grant) : null;
+            case Message.AnnounceTerm show -> onShowTerm(replica, from.node(), show);
+            case Message.VoteRequest voteRequest -> Voter.onVoteRequest(replica, voteRequest);
+            case Message.VoteResponse voteResponse ->
+                replica.role() instanceof Follower follower ? follower.onGrant(voteResponse) : null;
             case Message.Probe probe -> {
                 replica.host.send(from.node(), replica.ack(-1, false, probe.id()));
                 yield null;
             }
-            case Message.AskAttest ask -> replica.checkpoints().onAsk(from.node(), ask.claim());
-            case Message.Attest attest -> replica.checkpoints().onAttest(attest.claim(), attest.seal());
-            case Message.Proven proven -> onProven(replica, proven.checkpoint().claim().position());
+            case Message.CosignRequest ask -> replica.checkpoints().onAsk(from.node(), ask.body());
+            case Message.Cosignature cosignature ->
+                replica.checkpoints().onCosignature(cosignature.body(), cosignature.seal());
+            case Message.CheckpointMessage checkpointMessage ->
+                onProven(replica, checkpointMessage.checkpoint().body().position());
             default -> Rejection.MALFORMED;
         };
     }
@@ -52,38 +55,38 @@ final class Inbox {
         if (ack.term() != term) {
             return Terms.refuse(replica, from, ack.term());
         }
-        Chain chain = replica.chain;
+        RaftLog log = replica.log;
         Position synced = ack.synced();
         boolean ofThisTerm = synced.term() == term;
-        boolean ahead = synced.index() > chain.lastIndex();
-        boolean news = synced.index() > chain.committedIndex();
-        boolean held = (news || replica.leads()) && chain.holds(synced);
+        boolean ahead = synced.index() > log.lastIndex();
+        boolean news = synced.index() > log.committedIndex();
+        boolean held = (news || replica.leads()) && log.holds(synced);
         if (replica.role() instanceof Leader leading) {
             if (ofThisTerm && !held) {
                 leading.resend(from, ack, false);
                 return Rejection.FALSE_ACK;
             }
             leading.onAck(from, ack, held);
-        } else if (ofThisTerm && news && !ahead && !held && chain.lastTerm() == term) {
+        } else if (ofThisTerm && news && !ahead && !held && log.lastTerm() == term) {
             return Rejection.FALSE_ACK;
         }
-        Tally tally = replica.tally();
-        if (ofThisTerm && news && tally.isMember(from)) {
+        AckTracker ackTracker = replica.ackTracker();
+        if (ofThisTerm && news && ackTracker.isMember(from)) {
             if (held) {
-                tally.matched(from, synced.index(), ack.voice());
+                ackTracker.matched(from, synced.index(), ack.incarnation());
                 replica.deriveCommit();
             } else if (ahead) {
-                tally.ahead(from, ack);
+                ackTracker.ahead(from, ack);
             }
         }
-        ReadRounds reads = replica.reads();
+        QuorumReads reads = replica.reads();
         if (ack.echo() != 0 && reads != null) {
             reads.onEcho(from, ack);
         }
         return null;
     }
 
-    private static @Nullable Rejection onShowTerm(Replica replica, int from, Message.ShowTerm show) {
+    private static @Nullable Rejection onShowTerm(Replica replica, int from, Message.AnnounceTerm show) {
         long shown = show.proof().ballot().term();
         Rejection rejection = shown < replica.term()
                 ? Terms.refuse(replica, from, shown)
@@ -95,7 +98,7 @@ final class Inbox {
     }
 
     private static @Nullable Rejection onProven(Replica replica, Position position) {
-        if (replica.chain.holds(position)) {
+        if (replica.log.holds(position)) {
             replica.commit(position.index());
         }
         return null;

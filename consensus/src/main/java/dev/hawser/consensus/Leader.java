@@ -3,14 +3,14 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,8 +18,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders entries and feeds the other members. Its {@link RosterSchedule} says when the roster changes, and its
- * {@link Tenure} when to go.
+ * Orders entries and feeds the other members. Its {@link ConfChangeSchedule} says when the configuration changes, and
+ * its {@link StepDown} when to go.
  */
 final class Leader implements Role {
     /** Runs are read, sent and repaired whole, so a hot shard's flush is cut into several. */
@@ -27,34 +27,34 @@ final class Leader implements Role {
 
     private final Replica replica;
     private final Host host;
-    private final Chain chain;
-    private final TermProof proof;
-    private Feeder[] feeders = {};
+    private final RaftLog log;
+    private final ElectionCertificate proof;
+    private Progress[] progresses = {};
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
     private Position head;
     private boolean ready;
-    /** Whether the roster is part of the way through a move. */
+    /** Whether the configuration is part of the way through a move. */
     private boolean changing;
-    private boolean rosterDue = true;
+    private boolean configurationDue = true;
     /** The member that a hand-over waits for, or 0. */
     private int successor;
     /** These two work on timers, so that an entry never has to load them. */
-    private final Tenure tenure;
-    private final RosterSchedule schedule;
+    private final StepDown stepDown;
+    private final ConfChangeSchedule schedule;
 
-    Leader(Replica replica, TermProof proof) {
+    Leader(Replica replica, ElectionCertificate proof) {
         this.replica = replica;
         this.proof = proof;
         host = replica.host;
-        chain = replica.chain;
-        head = chain.last();
-        tenure = new Tenure(replica, this);
-        schedule = new RosterSchedule(replica, this);
+        log = replica.log;
+        head = log.last();
+        stepDown = new StepDown(replica, this);
+        schedule = new ConfChangeSchedule(replica, this);
     }
 
     void announce() {
-        matchFeedersToRoster();
+        matchProgressToConfiguration();
         replica.flushSoon();
     }
 
@@ -67,8 +67,8 @@ final class Leader implements Role {
         return ready && successor == 0;
     }
 
-    Position propose(Batch batch) {
-        unsealed.add(next(batch));
+    Position propose(EventBatch eventBatch) {
+        unsealed.add(next(eventBatch));
         replica.flushSoon();
         return head;
     }
@@ -85,19 +85,21 @@ final class Leader implements Role {
         int bytes = 0;
         for (int i = 0; i < unsealed.size(); i++) {
             bytes += unsealed.get(i).body().weight();
-            if (i + 1 == unsealed.size() || bytes >= RUN_BYTES || i + 1 - from == Run.MAX_ENTRIES) {
+            if (i + 1 == unsealed.size() || bytes >= RUN_BYTES || i + 1 - from == SealedBatch.MAX_ENTRIES) {
                 seal(List.copyOf(unsealed.subList(from, i + 1)));
                 from = i + 1;
                 bytes = 0;
             }
         }
         unsealed.clear();
-        if (rosterDue) {
-            rosterDue = false;
+        if (configurationDue) {
+            configurationDue = false;
             boolean opening = head.term() < replica.term();
-            Roster roster = opening ? Succession.opening(chain.roster(), proof.votes()) : schedule.next();
-            if (opening || !roster.equals(chain.roster())) {
-                seal(List.of(next(new Control(roster, host.membership().version(), proof))));
+            Configuration configuration = opening
+                    ? AppendRules.opening(log.configuration(), proof.votes())
+                    : schedule.next();
+            if (opening || !configuration.equals(log.configuration())) {
+                seal(List.of(next(new ControlEntry(configuration, host.membership().version(), proof))));
             }
         }
     }
@@ -107,31 +109,32 @@ final class Leader implements Role {
             if (!equals(replica.role())) {
                 return;
             }
-            Run run = new Run(entries, seal);
-            replica.append(run);
-            if (run.first().body() instanceof Control) {
-                matchFeedersToRoster();
+            SealedBatch batch = new SealedBatch(entries, seal);
+            replica.append(batch);
+            if (batch.first().body() instanceof ControlEntry) {
+                matchProgressToConfiguration();
             }
-            Message.Append append = new Message.Append(replica.shard, replica.term(), List.of(run));
-            for (Feeder feeder : feeders) {
-                feeder.offer(append);
+            Message.Append append = new Message.Append(replica.shard, replica.term(), List.of(batch));
+            for (Progress progress : progresses) {
+                progress.offer(append);
             }
         });
     }
 
-    private void matchFeedersToRoster() {
-        Roster roster = chain.roster();
-        changing = roster.target() != roster.generation();
-        feeders = roster.members().stream().map(Roster.Member::node).filter(node -> node != host.self())
-                .map(node -> Objects.requireNonNullElseGet(feeder(node), () -> new Feeder(replica, proof, node)))
-                .toArray(Feeder[]::new);
+    private void matchProgressToConfiguration() {
+        Configuration configuration = log.configuration();
+        changing = configuration.target() != configuration.generation();
+        progresses = configuration.members().stream().map(Configuration.Member::node)
+                .filter(node -> node != host.self())
+                .map(node -> Objects.requireNonNullElseGet(progress(node), () -> new Progress(replica, proof, node)))
+                .toArray(Progress[]::new);
     }
 
     @Nullable
-    Feeder feeder(int node) {
-        for (Feeder feeder : feeders) {
-            if (feeder.node == node) {
-                return feeder;
+    Progress progress(int node) {
+        for (Progress progress : progresses) {
+            if (progress.node == node) {
+                return progress;
             }
         }
         return null;
@@ -139,13 +142,13 @@ final class Leader implements Role {
 
     /** {@code held} says whether the ack's position is in this log. */
     void onAck(int from, Ack ack, boolean held) {
-        Feeder feeder = feeder(from);
-        if (feeder == null) {
+        Progress progress = progress(from);
+        if (progress == null) {
             return;
         }
-        feeder.onAck(ack, held);
-        if (ack.voice().standing() != Standing.SURE || changing) {
-            reviewRoster();
+        progress.onAck(ack, held);
+        if (ack.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED || changing) {
+            reviewConfiguration();
         }
         if (successor != 0) {
             finishHandOver();
@@ -154,15 +157,15 @@ final class Leader implements Role {
 
     /** Serves a request for entries, whatever else its ack claims: sending them commits nothing. */
     void resend(int from, Ack ack, boolean held) {
-        Feeder feeder = feeder(from);
-        if (feeder != null) {
-            feeder.rewind(ack, held);
+        Progress progress = progress(from);
+        if (progress != null) {
+            progress.rewind(ack, held);
         }
     }
 
     void onCommit() {
-        if (changing && chain.rosterIsCommitted()) {
-            reviewRoster();
+        if (changing && log.configurationIsCommitted()) {
+            reviewConfiguration();
         }
         becomeReady();
         if (successor != 0) {
@@ -171,25 +174,25 @@ final class Leader implements Role {
     }
 
     private void becomeReady() {
-        if (!ready && chain.committed().term() == replica.term()) {
+        if (!ready && log.committed().term() == replica.term()) {
             // A leader that a sure majority elected while it was itself unsure has yet to seat itself.
-            reviewRoster();
-            if (replica.voice().standing() == Standing.SURE) {
+            reviewConfiguration();
+            if (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED) {
                 ready = true;
                 replica.observer.changed();
             }
         }
     }
 
-    private void reviewRoster() {
-        rosterDue = true;
+    private void reviewConfiguration() {
+        configurationDue = true;
         replica.flushSoon();
     }
 
     @Override
-    public void listParts(List<Object> parts) {
-        Collections.addAll(parts, this, unsealed, feeders);
-        Collections.addAll(parts, feeders);
+    public void addPrefetchTargets(List<Object> parts) {
+        Collections.addAll(parts, this, unsealed, progresses);
+        Collections.addAll(parts, progresses);
     }
 
     @Override
@@ -199,18 +202,18 @@ final class Leader implements Role {
 
     @Override
     public boolean tick() {
-        if (tenure.isOver()) {
+        if (stepDown.isOver()) {
             resign(0);
             return true;
         }
-        for (Feeder feeder : feeders) {
-            feeder.tick();
+        for (Progress progress : progresses) {
+            progress.tick();
         }
         becomeReady();
         if (schedule.isStepDue()) {
-            reviewRoster();
+            reviewConfiguration();
         }
-        tenure.considerHandOver(successor);
+        stepDown.considerHandOver(successor);
         schedule.reportSettled();
         return successor != 0;
     }
@@ -228,8 +231,8 @@ final class Leader implements Role {
 
     /** Waits until nothing is in flight, so that no client's outcome is unknown and the successor's log can win. */
     private void finishHandOver() {
-        Feeder feeder = feeder(successor);
-        if (feeder != null && feeder.matched() == head.index() && chain.committed().equals(head)) {
+        Progress progress = progress(successor);
+        if (progress != null && progress.matched() == head.index() && log.committed().equals(head)) {
             resign(successor);
         }
     }

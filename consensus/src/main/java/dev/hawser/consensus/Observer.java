@@ -1,6 +1,6 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
 
 /** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
@@ -15,7 +15,7 @@ public interface Observer {
     void settled(Checkpoint checkpoint);
 
     /** The leader sealed this run, and also the different entry that this replica holds at {@code index}. */
-    void equivocated(Run run, long index);
+    void equivocated(SealedBatch batch, long index);
 
     /** Another incarnation of this node has taken its seat: two processes may be running with one identity. */
     void displaced();

@@ -39,5 +39,5 @@ public interface Peers {
     boolean hasRoom(int node);
 
     /** Whether an operator's signed statement, checked here, vouches for this incarnation. */
-    boolean vouched(int node, long nonce);
+    boolean vouched(int node, long incarnationId);
 }

@@ -1,9 +1,9 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.Collection;
 import java.util.List;
@@ -19,53 +19,57 @@ import org.jspecify.annotations.Nullable;
  * joint change each set must satisfy the same one of these by itself.
  */
 final class Quorum {
-    private final Roster roster;
-    /** Sets of members, as bits in the order of the roster's list. */
+    private final Configuration configuration;
+    /** Sets of members, as bits in the order of the configuration's list. */
     private final int voters;
     private final int incoming;
 
-    Quorum(Roster roster) {
-        this.roster = roster;
-        voters = seatsOf(roster.voters());
-        incoming = roster.joint() ? seatsOf(roster.incoming()) : voters;
+    Quorum(Configuration configuration) {
+        this.configuration = configuration;
+        voters = seatsOf(configuration.voters());
+        incoming = configuration.joint() ? seatsOf(configuration.incoming()) : voters;
     }
 
     /** Whether a voice counts towards a majority. {@code peers} may be null to accept a vouch that is on record. */
-    static boolean counts(Roster.Member member, Voice voice, @Nullable Peers peers) {
-        return counts(provenStanding(member.node(), voice, peers), holdsSeat(member.nonce(), voice.nonce()));
+    static boolean counts(Configuration.Member member, Incarnation incarnation, @Nullable Peers peers) {
+        return counts(provenRecoveryStatus(member.node(), incarnation, peers),
+                holdsSeat(member.incarnationId(), incarnation.incarnationId()));
     }
 
-    static boolean counts(Standing proven, boolean holdsSeat) {
-        return (proven == Standing.SURE && holdsSeat) || proven == Standing.VOUCHED;
+    static boolean counts(RecoveryStatus proven, boolean holdsSeat) {
+        return (proven == RecoveryStatus.RECOVERED && holdsSeat) || proven == RecoveryStatus.VOUCHED;
     }
 
     /** An unproven vouch says no more than that the replica is unsure. */
-    static Standing provenStanding(int node, Voice voice, @Nullable Peers peers) {
-        boolean unproven = voice.standing() == Standing.VOUCHED && peers != null && !peers.vouched(node, voice.nonce());
-        return unproven ? Standing.UNSURE : voice.standing();
+    static RecoveryStatus provenRecoveryStatus(int node, Incarnation incarnation, @Nullable Peers peers) {
+        boolean unproven = incarnation.recoveryStatus() == RecoveryStatus.VOUCHED && peers != null
+                && !peers.vouched(node, incarnation.incarnationId());
+        return unproven ? RecoveryStatus.UNVERIFIED : incarnation.recoveryStatus();
     }
 
-    static boolean holdsSeat(long seatedNonce, long nonce) {
-        return nonce == seatedNonce && nonce != 0;
+    static boolean holdsSeat(long seatedIncarnationId, long incarnationId) {
+        return incarnationId == seatedIncarnationId && incarnationId != 0;
     }
 
     /** For reads: only a sure majority will do. */
-    boolean confirms(IntFunction<@Nullable Voice> voiceOf, Peers peers) {
+    boolean confirms(IntFunction<@Nullable Incarnation> incarnationOf, Peers peers) {
         return isMajority(seats(member -> {
-            Voice voice = voiceOf.apply(member.node());
-            return voice != null && counts(member, voice, peers);
+            Incarnation incarnation = incarnationOf.apply(member.node());
+            return incarnation != null && counts(member, incarnation, peers);
         }));
     }
 
     /** The votes that elect, or null if these do not. Any incarnation may vote when everyone does. */
     @Nullable
     List<Vote> electing(Collection<Vote> votes, @Nullable Peers peers) {
-        List<Vote> valid = votes.stream().filter(vote -> roster.honours(vote.seal())
-                && roster.isVoter(vote.seal().node())).toList();
+        List<Vote> valid = votes.stream().filter(vote -> configuration.honours(vote.seal())
+                && configuration.isVoter(vote.seal().node())).toList();
         List<Vote> sure = valid.stream().filter(
-                vote -> counts(Objects.requireNonNull(roster.member(vote.seal().node())), vote.voice(), peers))
+                vote -> counts(Objects.requireNonNull(configuration.member(vote.seal().node())), vote.incarnation(),
+                        peers))
                 .toList();
-        List<Vote> blank = valid.stream().filter(vote -> vote.voice().standing() == Standing.BLANK).toList();
+        List<Vote> blank = valid.stream().filter(vote -> vote.incarnation().recoveryStatus() == RecoveryStatus.EMPTY)
+                .toList();
         if (!isMet(seatsOfVotes(sure), seatsOfVotes(valid), seatsOfVotes(blank))) {
             return null;
         }
@@ -102,10 +106,10 @@ final class Quorum {
         return seats(member -> nodes.contains(member.node()));
     }
 
-    private int seats(Predicate<Roster.Member> included) {
+    private int seats(Predicate<Configuration.Member> included) {
         int seats = 0;
-        for (int seat = 0; seat < roster.members().size(); seat++) {
-            seats |= included.test(roster.members().get(seat)) ? 1 << seat : 0;
+        for (int seat = 0; seat < configuration.members().size(); seat++) {
+            seats |= included.test(configuration.members().get(seat)) ? 1 << seat : 0;
         }
         return seats;
     }

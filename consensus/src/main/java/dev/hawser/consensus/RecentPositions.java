@@ -87,7 +87,7 @@ final class RecentPositions {
         return ((int) index & (slots - 1)) * WORDS;
     }
 
-    void listParts(List<Object> parts) {
+    void addPrefetchTargets(List<Object> parts) {
         Collections.addAll(parts, this, ring);
     }
 }

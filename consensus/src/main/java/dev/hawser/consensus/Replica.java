@@ -8,17 +8,17 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.Collections;
 import java.util.List;
@@ -35,17 +35,17 @@ public final class Replica {
     final int shard;
     final Host host;
     final Observer observer;
-    final Chain chain;
+    final RaftLog log;
 
-    private final Seat seat;
-    private Promise promise;
+    private final IncarnationState incarnationState;
+    private HardState hardState;
     private long term;
     private Role role;
-    private Tally tally;
+    private AckTracker ackTracker;
     private int leader;
     /** Made when needed, so that most commits have nothing to look at here. */
     private @Nullable Checkpoints checkpoints;
-    private @Nullable ReadRounds reads;
+    private @Nullable QuorumReads reads;
     /** The key, and all older ones of that node, caught signing two entries for one place. */
     private @Nullable Peer distrusted;
     private boolean flushAsked;
@@ -54,17 +54,17 @@ public final class Replica {
     private boolean charged;
     private boolean closed;
 
-    /** {@code nonce} names this incarnation, and must never have been used for this shard on this node. */
-    public Replica(int shard, Host host, Observer observer, SavedReplica saved, long nonce) {
+    /** {@code incarnationId} names this incarnation, and must never have been used for this shard on this node. */
+    public Replica(int shard, Host host, Observer observer, SavedReplica saved, long incarnationId) {
         this.shard = shard;
         this.host = host;
         this.observer = observer;
-        chain = new Chain(shard, host, saved);
-        promise = Terms.recover(saved.promise(), chain);
-        term = promise.term();
-        seat = new Seat(this, nonce);
-        leader = promise.leader();
-        tally = new Tally(chain, host.peers());
+        log = new RaftLog(shard, host, saved);
+        hardState = Terms.recover(saved.hardState(), log);
+        term = hardState.term();
+        incarnationState = new IncarnationState(this, incarnationId);
+        leader = hardState.leader();
+        ackTracker = new AckTracker(log, host.peers());
         role = new Follower(this, null);
     }
 
@@ -73,16 +73,16 @@ public final class Replica {
         return Inbox.receive(this, verified);
     }
 
-    void adopt(TermProof proof, int votedFor) {
+    void adopt(ElectionCertificate proof, int votedFor) {
         if (proof.ballot().term() > term) {
             term = proof.ballot().term();
-            tally = new Tally(chain, host.peers());
+            ackTracker = new AckTracker(log, host.peers());
         }
-        save(new Promise(proof, votedFor, promise.blank()));
+        save(new HardState(proof, votedFor, hardState.blank()));
     }
 
-    void save(Promise changed) {
-        promise = changed;
+    void save(HardState changed) {
+        hardState = changed;
         leader = changed.leader();
         host.save(shard, changed);
     }
@@ -93,47 +93,47 @@ public final class Replica {
     }
 
     /** Adds a checked run to the log. */
-    void append(Run run) {
+    void append(SealedBatch batch) {
         // A seat that was only in the entries being replaced was never another's to take.
-        Chain.Reign before = chain.reignAt(run.first().index() - 1);
-        boolean replaces = run.first().index() <= chain.lastIndex();
+        RaftLog.ActiveConfiguration before = log.activeConfigurationAt(batch.first().index() - 1);
+        boolean replaces = batch.first().index() <= log.lastIndex();
         if (replaces) {
-            refundAfter(run.first().index() - 1);
+            refundAfter(batch.first().index() - 1);
         }
-        chain.append(run);
-        store(run);
-        if (replaces || run.first().body() instanceof Control) {
-            tally = replaces ? new Tally(chain, host.peers()) : tally.reseated();
-            seat.rosterChanged(before.roster());
+        log.append(batch);
+        store(batch);
+        if (replaces || batch.first().body() instanceof ControlEntry) {
+            ackTracker = replaces ? new AckTracker(log, host.peers()) : ackTracker.reseated();
+            incarnationState.configurationChanged(before.configuration());
         }
-        tally.catchUp();
+        ackTracker.catchUp();
         deriveCommit();
     }
 
     /** Charges a run that was just appended to the node that sent it. */
-    void charge(int sender, Run run) {
-        if (run.last().index() > chain.committedIndex()) {
+    void charge(int sender, SealedBatch batch) {
+        if (batch.last().index() > log.committedIndex()) {
             charged = true;
-            host.tails().charge(shard, sender, run);
+            host.tails().charge(shard, sender, batch);
         }
     }
 
     /** Refunds what has committed, and what lies after this index. */
     private void refundAfter(long index) {
         if (charged) {
-            charged = host.tails().keepOnly(shard, chain.committedIndex(), index);
+            charged = host.tails().keepOnly(shard, log.committedIndex(), index);
         }
     }
 
-    private void store(Run run) {
-        host.append(run);
-        host.afterSync(shard, new Stored(this, chain.lastIndex(), chain.cuts()));
+    private void store(SealedBatch batch) {
+        host.append(batch);
+        host.afterSync(shard, new Stored(this, log.lastIndex(), log.cuts()));
     }
 
     private record Stored(Replica replica, long index, int cuts) implements Runnable {
         @Override
         public void run() {
-            if (replica.chain.markSynced(index, cuts)) {
+            if (replica.log.markSynced(index, cuts)) {
                 replica.synced();
             }
         }
@@ -144,14 +144,14 @@ public final class Replica {
      *
      * @param tip of the entry at {@code index}, which ends a run
      */
-    public void loseEntriesAfter(long index, @Nullable Tip tip) {
-        if (index < chain.last().index() && chain.canCutAfter(index)) {
+    public void loseEntriesAfter(long index, @Nullable SignedHead tip) {
+        if (index < log.last().index() && log.canCutAfter(index)) {
             become(new Follower(this, null));
-            chain.loseAfter(index, tip);
+            log.loseAfter(index, tip);
             refundAfter(index);
-            tally = new Tally(chain, host.peers());
-            save(promise.withBlank(true));
-            seat.startOver();
+            ackTracker = new AckTracker(log, host.peers());
+            save(hardState.withBlank(true));
+            incarnationState.startOver();
         }
     }
 
@@ -165,20 +165,20 @@ public final class Replica {
     }
 
     private void countOwnAck() {
-        if (chain.synced().term() == term) {
-            tally.matched(host.self(), chain.synced().index(), voice());
+        if (log.synced().term() == term) {
+            ackTracker.matched(host.self(), log.synced().index(), incarnation());
             deriveCommit();
         }
     }
 
     void deriveCommit() {
-        commit(tally.committable());
+        commit(ackTracker.committable());
     }
 
     void commit(long index) {
-        if (chain.commit(index)) {
-            refundAfter(chain.lastIndex());
-            observer.committed(chain.committedIndex());
+        if (log.commit(index)) {
+            refundAfter(log.lastIndex());
+            observer.committed(log.committedIndex());
             reviewWaiting();
             if (role instanceof Leader leading) {
                 leading.onCommit();
@@ -187,7 +187,7 @@ public final class Replica {
     }
 
     private void reviewWaiting() {
-        seat.review();
+        incarnationState.review();
         if (reads != null) {
             reads.review();
         }
@@ -203,7 +203,7 @@ public final class Replica {
         return checkpoints;
     }
 
-    void voiceChanged() {
+    void incarnationChanged() {
         ackSoon();
         countOwnAck();
         observer.changed();
@@ -211,7 +211,7 @@ public final class Replica {
 
     /** Applies an operator's checked statement about this boot, never seen before. Returns whether it applied. */
     public boolean vouch(Vouch vouch) {
-        return seat.vouch(vouch);
+        return incarnationState.vouch(vouch);
     }
 
     /** Tells every member, with the next flush, how far this replica has synced. */
@@ -228,11 +228,11 @@ public final class Replica {
     }
 
     /** Adds the objects that an entry or an ack touches, so that a host can load them into the cache beforehand. */
-    public void listParts(List<Object> parts) {
-        Collections.addAll(parts, this, seat, seat.voice());
-        chain.listParts(parts);
-        tally.listParts(parts);
-        role.listParts(parts);
+    public void addPrefetchTargets(List<Object> parts) {
+        Collections.addAll(parts, this, incarnationState, incarnationState.incarnation());
+        log.addPrefetchTargets(parts);
+        ackTracker.addPrefetchTargets(parts);
+        role.addPrefetchTargets(parts);
     }
 
     /** Says all that has gathered since the last flush. */
@@ -251,29 +251,29 @@ public final class Replica {
             ackOwed = false;
             Ack ack = ack(-1, false, 0);
             broadcast(ack);
-            // A replica far behind has yet to read the roster that names its leader.
-            if (leader != 0 && !tally.isMember(leader)) {
+            // A replica far behind has yet to read the configuration that names its leader.
+            if (leader != 0 && !ackTracker.isMember(leader)) {
                 host.send(leader, ack);
             }
         }
     }
 
     Ack ack(long resendAfter, boolean wantsProof, long echo) {
-        return new Ack(shard, term, chain.synced(), seat.offered(), resendAfter, wantsProof, echo);
+        return new Ack(shard, term, log.synced(), incarnationState.offered(), resendAfter, wantsProof, echo);
     }
 
     void broadcast(Message message) {
-        for (int i = 0; i < tally.members(); i++) {
-            if (tally.member(i) != host.self()) {
-                host.send(tally.member(i), message);
+        for (int i = 0; i < ackTracker.members(); i++) {
+            if (ackTracker.member(i) != host.self()) {
+                host.send(ackTracker.member(i), message);
             }
         }
     }
 
     /** Runs the timers, and returns whether they need to run again soon. */
     public boolean tick() {
-        chain.tick();
-        seat.review();
+        log.tick();
+        incarnationState.review();
         if (reads != null) {
             reads.tick();
         }
@@ -301,16 +301,18 @@ public final class Replica {
         return role instanceof Leader leading && leading.takesProposals();
     }
 
-    /** Gives a batch its place. It is committed only if {@link Chain#holds} that position once the commit passes it. */
-    public Position propose(Batch batch) {
+    /**
+     * Gives a batch its place. It is committed only if {@link RaftLog#holds} that position once the commit passes it.
+     */
+    public Position propose(EventBatch eventBatch) {
         Invariant.check(takesProposals(), "only a ready leader proposes");
-        return ((Leader) role).propose(batch);
+        return ((Leader) role).propose(eventBatch);
     }
 
     /** Runs the task once this replica has committed everything committed anywhere before this call, or never. */
-    public void whenFresh(Runnable task) {
+    public void afterQuorumRead(Runnable task) {
         if (reads == null) {
-            reads = new ReadRounds(this);
+            reads = new QuorumReads(this);
         }
         reads.add(task);
     }
@@ -349,9 +351,9 @@ public final class Replica {
 
     /** Whether this replica may answer clients: it is sure, and not on its way out of the shard. */
     public boolean answers() {
-        Roster roster = chain.committedRoster();
-        return voice().standing() == Standing.SURE
-                && (!roster.joint() || roster.incoming().contains(host.self()) || leads());
+        Configuration configuration = log.committedConfiguration();
+        return incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                && (!configuration.joint() || configuration.incoming().contains(host.self()) || leads());
     }
 
     public int shard() {
@@ -371,32 +373,32 @@ public final class Replica {
         return term;
     }
 
-    public Voice voice() {
-        return seat.voice();
+    public Incarnation incarnation() {
+        return incarnationState.incarnation();
     }
 
-    public Chain chain() {
-        return chain;
+    public RaftLog log() {
+        return log;
     }
 
-    public Promise promise() {
-        return promise;
+    public HardState hardState() {
+        return hardState;
     }
 
     Role role() {
         return role;
     }
 
-    Tally tally() {
-        return tally;
+    AckTracker ackTracker() {
+        return ackTracker;
     }
 
     @Nullable
-    ReadRounds reads() {
+    QuorumReads reads() {
         return reads;
     }
 
     Quorum quorum() {
-        return tally.quorum();
+        return ackTracker.quorum();
     }
 }

@@ -10,6 +10,6 @@ sealed interface Role permits Follower, Leader {
     /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
     boolean isLed();
 
-    /** See {@link Replica#listParts}. */
-    void listParts(List<Object> parts);
+    /** See {@link Replica#addPrefetchTargets}. */
+    void addPrefetchTargets(List<Object> parts);
 }

@@ -1,8 +1,8 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,7 +34,7 @@ public final class TailBudget {
 
     private record Waiter(Replica replica, long committed, long since) {
         boolean isStuckBehind(int sender) {
-            return replica.chain.committedIndex() == committed && replica.leader() == sender && replica.isLed()
+            return replica.log.committedIndex() == committed && replica.leader() == sender && replica.isLed()
                     && !replica.isClosed();
         }
     }
@@ -54,16 +54,16 @@ public final class TailBudget {
         this.onExhausted = onExhausted;
     }
 
-    static boolean isFree(Chain chain, List<Run> runs) {
-        return runs.size() == 1 && runs.getFirst().last().index() - chain.committedIndex() <= FREE_ENTRIES
-                && bytes(runs.getFirst()) <= FREE_BYTES;
+    static boolean isFree(RaftLog log, List<SealedBatch> batches) {
+        return batches.size() == 1 && batches.getFirst().last().index() - log.committedIndex() <= FREE_ENTRIES
+                && bytes(batches.getFirst()) <= FREE_BYTES;
     }
 
-    private static long bytes(Run run) {
+    private static long bytes(SealedBatch batch) {
         long bytes = 0;
-        for (Entry entry : run.entries()) {
-            bytes += entry.body() instanceof Batch batch
-                    ? ENTRY_BYTES + EVENT_BYTES * batch.draft().eventKeys().size()
+        for (Entry entry : batch.entries()) {
+            bytes += entry.body() instanceof EventBatch eventBatch
+                    ? ENTRY_BYTES + EVENT_BYTES * eventBatch.unsequenced().eventKeys().size()
                     : entry.body().weight();
         }
         return bytes;
@@ -92,7 +92,7 @@ public final class TailBudget {
      */
     private static boolean isNext(Replica replica, int sender, Map<Integer, Waiter> waiters) {
         Host host = replica.host;
-        waiters.merge(replica.shard, new Waiter(replica, replica.chain.committedIndex(), host.now()),
+        waiters.merge(replica.shard, new Waiter(replica, replica.log.committedIndex(), host.now()),
                 (known, fresh) -> known.isStuckBehind(sender) ? known : fresh);
         for (Iterator<Waiter> each = waiters.values().iterator(); each.hasNext();) {
             Waiter waiter = each.next();
@@ -105,9 +105,9 @@ public final class TailBudget {
         return false;
     }
 
-    void charge(int shard, int sender, Run run) {
+    void charge(int shard, int sender, SealedBatch batch) {
         Account account = account(sender);
-        Charge charge = new Charge(account, run.last().index(), bytes(run));
+        Charge charge = new Charge(account, batch.last().index(), bytes(batch));
         charges.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(charge);
         account.used += charge.bytes;
         used += charge.bytes;

@@ -2,10 +2,10 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.HardState;
 import org.jspecify.annotations.Nullable;
 
 /** How a replica comes to its term: only ever by a proof. */
@@ -13,27 +13,29 @@ final class Terms {
     private Terms() {}
 
     /** The promise to start with. After damage the saved one may be older than the log, which has the better proof. */
-    static Promise recover(Promise saved, Chain chain) {
-        Control newest = chain.reign().control();
-        if (newest == null || chain.lastTerm() < saved.term()) {
+    static HardState recover(HardState saved, RaftLog log) {
+        ControlEntry newest = log.activeConfiguration().control();
+        if (newest == null || log.lastTerm() < saved.term()) {
             return saved;
         }
-        return new Promise(newest.proof(), chain.lastTerm() == saved.term() ? saved.votedFor() : 0, saved.blank());
+        return new HardState(newest.proof(), log.lastTerm() == saved.term() ? saved.votedFor() : 0, saved.blank());
     }
 
     /** Moves to a proof's term, or learns who leads this one. */
-    static @Nullable Rejection learn(Replica replica, TermProof proof) {
+    static @Nullable Rejection learn(Replica replica, ElectionCertificate proof) {
         Ballot ballot = proof.ballot();
         long term = replica.term();
-        if (ballot.term() < term || (ballot.term() == term && (replica.leader() != 0 || !ballot.binding()))) {
+        if (ballot.term() < term || (ballot.term() == term && (replica.leader() != 0 || ballot.preVote()))) {
             return null;
         }
-        // Pre-votes for the next term can be cast before the newest roster reaches the voters. Those who took them
-        // can never come back, so this replica must follow.
-        boolean mayBeOlder = !ballot.binding() && ballot.term() == replica.chain.committed().term() + 1;
-        Rejection rejection = mayBeOlder ? null : Succession.checkElectors(replica.chain.committedRoster(), proof);
+        // Pre-votes for the next term can be cast before the newest configuration reaches the voters. Those who took
+        // them can never come back, so this replica must follow.
+        boolean mayBeOlder = ballot.preVote() && ballot.term() == replica.log.committed().term() + 1;
+        Rejection rejection = mayBeOlder
+                ? null
+                : AppendRules.checkElectors(replica.log.committedConfiguration(), proof);
         if (rejection == null) {
-            replica.adopt(proof, ballot.term() == term ? replica.promise().votedFor() : 0);
+            replica.adopt(proof, ballot.term() == term ? replica.hardState().votedFor() : 0);
             replica.become(new Follower(replica, null));
         }
         return rejection;
@@ -41,11 +43,11 @@ final class Terms {
 
     /** Refuses a message of another term, and shows a sender that is behind the proof that it lacks. */
     static Rejection refuse(Replica replica, int from, long claimedTerm) {
-        TermProof proof = replica.promise().proof();
+        ElectionCertificate proof = replica.hardState().proof();
         if (claimedTerm > replica.term() || proof == null) {
             return Rejection.UNPROVEN_TERM;
         }
-        replica.host.send(from, new Message.ShowTerm(replica.shard, 0, proof));
+        replica.host.send(from, new Message.AnnounceTerm(replica.shard, 0, proof));
         return Rejection.STALE_TERM;
     }
 }

@@ -3,9 +3,9 @@ package dev.hawser.consensus;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,47 +14,50 @@ import org.jspecify.annotations.Nullable;
 final class Voter {
     private Voter() {}
 
-    static @Nullable Rejection onCanvass(Replica replica, Message.Canvass canvass) {
-        Ballot ballot = canvass.ballot();
+    static @Nullable Rejection onVoteRequest(Replica replica, Message.VoteRequest voteRequest) {
+        Ballot ballot = voteRequest.ballot();
         // A node that has left a shard and come back has deleted what it promised to the generations before.
         if (ballot.electorate().generation() < replica.host.membership().settledGeneration(replica.shard)) {
             return Rejection.NOT_MEMBER;
         }
-        long provenTerm = ballot.binding() ? ballot.term() : ballot.term() - 1;
+        long provenTerm = !ballot.preVote() ? ballot.term() : ballot.term() - 1;
         if (provenTerm < replica.term()) {
             return Terms.refuse(replica, ballot.candidate(), provenTerm);
         }
-        TermProof basis = canvass.basis() != null ? canvass.basis() : canvass.tipTerm();
+        ElectionCertificate basis = voteRequest.basis() != null ? voteRequest.basis() : voteRequest.headTerm();
         Rejection rejection = basis == null ? null : Terms.learn(replica, basis);
-        if (rejection != null || !(replica.role() instanceof Follower follower) || !deserves(replica, canvass)) {
+        if (rejection != null || !(replica.role() instanceof Follower follower) || !deserves(replica, voteRequest)) {
             return rejection;
         }
         Host host = replica.host;
-        Voice voice = replica.voice();
-        Consumer<Vote> grant = vote -> host.send(ballot.candidate(), new Message.Grant(replica.shard, ballot, vote));
-        if (ballot.binding()) {
+        Incarnation incarnation = replica.incarnation();
+        Consumer<Vote> grant = vote -> host.send(ballot.candidate(),
+                new Message.VoteResponse(replica.shard, ballot, vote));
+        if (!ballot.preVote()) {
             // Never twice, even for the same node: it may have restarted from an old disk and forgotten that it won.
-            if (replica.promise().votedFor() == 0 && replica.leader() == 0) {
-                replica.save(new Promise(replica.promise().proof(), ballot.candidate(), replica.promise().blank()));
-                host.afterSync(() -> sign(replica, ballot, voice, grant));
+            if (replica.hardState().votedFor() == 0 && replica.leader() == 0) {
+                replica.save(
+                        new HardState(replica.hardState().proof(), ballot.candidate(), replica.hardState().blank()));
+                host.afterSync(() -> sign(replica, ballot, incarnation, grant));
             }
         } else if (follower.isLed()) {
-            follower.watch.defer(canvass);
+            follower.electionTimer.defer(voteRequest);
         } else {
-            follower.watch.backed();
-            sign(replica, ballot, voice, grant);
+            follower.electionTimer.backed();
+            sign(replica, ballot, incarnation, grant);
         }
         return null;
     }
 
     /** An unsure winner names the directory version that all must reach, so it must not know less than a voter. */
-    private static boolean deserves(Replica replica, Message.Canvass canvass) {
-        return canvass.ballot().last().isAtLeast(replica.chain.last())
-                && (canvass.ballot().binding() || canvass.directoryVersion() >= replica.host.membership().version());
+    private static boolean deserves(Replica replica, Message.VoteRequest voteRequest) {
+        return voteRequest.ballot().last().isAtLeast(replica.log.last())
+                && (!voteRequest.ballot().preVote()
+                        || voteRequest.directoryVersion() >= replica.host.membership().version());
     }
 
-    static void sign(Replica replica, Ballot ballot, Voice voice, Consumer<Vote> then) {
-        replica.host.seal(ballot.digest(replica.host.membership().cluster(), voice),
-                seal -> then.accept(new Vote(voice, seal)));
+    static void sign(Replica replica, Ballot ballot, Incarnation incarnation, Consumer<Vote> then) {
+        replica.host.seal(ballot.digest(replica.host.membership().cluster(), incarnation),
+                seal -> then.accept(new Vote(incarnation, seal)));
     }
 }

@@ -5,11 +5,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.DirectoryRecord;
-import dev.hawser.directory.records.Order;
-import dev.hawser.directory.records.OrderRefusedException;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.IssuedKey;
@@ -19,18 +19,18 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.DirectoryHead;
-import dev.hawser.protocol.trust.Handover;
 import dev.hawser.protocol.trust.Membership;
+import dev.hawser.protocol.trust.MembershipProof;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,22 +53,22 @@ public final class Directory implements Membership {
     public record Applied(@Nullable Rejection rejection, boolean advanced, Set<Integer> changedShards) {}
 
     private final Genesis genesis;
-    private final Ledger ledger;
+    private final DirectoryStateMachine stateMachine;
     private final Proofs proofs;
     private final Authenticator authenticator;
     private final AtomicLongArray changedAt;
-    private final Handovers handovers = new Handovers();
+    private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
     private volatile Position position;
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
         this.genesis = genesis;
-        ledger = new Ledger(genesis);
+        stateMachine = new DirectoryStateMachine(genesis);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
         proofs = new Proofs(this);
-        authenticator = new Authenticator(genesis.cluster(), ledger.accounts);
-        prover = new Prover(this, ledger);
+        authenticator = new Authenticator(genesis.cluster(), stateMachine.accounts);
+        prover = new Prover(this, stateMachine);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
@@ -84,13 +84,13 @@ public final class Directory implements Membership {
         if (rejection != null) {
             return new Applied(rejection, false, Set.of());
         }
-        handovers.addFrom(delta);
+        membershipProofs.addFrom(delta);
         Topology before = topology();
         for (Entry entry : fresh) {
-            if (entry.body() instanceof Batch batch) {
-                ledger.apply(batch.draft().events().stream()
+            if (entry.body() instanceof EventBatch eventBatch) {
+                stateMachine.apply(eventBatch.unsequenced().events().stream()
                         .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
-                        entry.index(), batch.timeMillis());
+                        entry.index(), eventBatch.timeMillis());
             }
             position = entry.position();
         }
@@ -115,24 +115,27 @@ public final class Directory implements Membership {
             }
             last = entry.position();
         }
-        if (checkpoint.claim().shard() != Shards.DIRECTORY) {
+        if (checkpoint.body().shard() != Shards.DIRECTORY) {
             return Rejection.WRONG_SHARD;
         }
-        return checkpoint.claim().position().equals(last) ? proofs.check(checkpoint) : Rejection.BROKEN_CHAIN;
+        return checkpoint.body().position().equals(last) ? proofs.check(checkpoint) : Rejection.BROKEN_CHAIN;
     }
 
     /** Whether the record is valid and would change the directory. The directory's leader appends only those. */
     public boolean wantsReport(byte[] record) {
         DirectoryRecord decoded = DirectoryRecord.decode(record);
-        return decoded != null && ledger.wants(decoded, proofs, version());
+        return decoded != null && stateMachine.wants(decoded, proofs, version());
     }
 
-    /** Decodes a record from {@link Order#sign}, or throws {@link OrderRefusedException} if it would be ignored. */
-    public Order openOrder(byte[] record) {
+    /**
+     * Decodes a record from {@link SignedCommand#sign}, or throws {@link CommandRefusedException} if it would be
+     * ignored.
+     */
+    public SignedCommand openOrder(byte[] record) {
         if (DirectoryRecord.decode(record) instanceof DirectoryRecord.Ordered signed) {
-            return ledger.open(signed);
+            return stateMachine.open(signed);
         }
-        throw new OrderRefusedException("that is not an order");
+        throw new CommandRefusedException("that is not an order");
     }
 
     public Genesis genesis() {
@@ -149,25 +152,25 @@ public final class Directory implements Membership {
     }
 
     public Topology topology() {
-        return ledger.topology();
+        return stateMachine.topology();
     }
 
     public @Nullable Tenant tenant(String name) {
-        return ledger.accounts.tenants.get(name);
+        return stateMachine.accounts.tenants.get(name);
     }
 
     /** Oldest first. */
     public List<Tenant> tenants() {
-        return ledger.accounts.tenants.values();
+        return stateMachine.accounts.tenants.values();
     }
 
     public int tenantCount() {
-        return ledger.accounts.tenants.size();
+        return stateMachine.accounts.tenants.size();
     }
 
     /** Oldest first, revoked ones included. */
     public List<Credential> credentials() {
-        return ledger.accounts.credentials.values();
+        return stateMachine.accounts.credentials.values();
     }
 
     /** Returns null if the key or pass is malformed, unknown or revoked. It does not look at whom a pass is for. */
@@ -182,17 +185,17 @@ public final class Directory implements Membership {
 
     /** Null until the order has been applied or refused here. */
     public @Nullable Outcome outcome(Id128 order) {
-        return ledger.outcomes.get(order);
+        return stateMachine.outcomes.get(order);
     }
 
     /** Every order so far, oldest first. */
     public List<Outcome> audit() {
-        return ledger.outcomes.values();
+        return stateMachine.outcomes.values();
     }
 
     /** Every node and credential that an order has added, oldest first. */
     public List<Grant> grants() {
-        return ledger.grants.all();
+        return stateMachine.grants.all();
     }
 
     /** The shards, the directory's included, in whose settled or later generations the node has a seat. */
@@ -218,13 +221,13 @@ public final class Directory implements Membership {
     }
 
     /** Each authority's signature on the next, for epochs 1, 2 and so on. */
-    public List<Enrolment> successions() {
+    public List<KeyCertificate> successions() {
         return topology().authorities().stream().flatMap(each -> Stream.ofNullable(each.succession())).toList();
     }
 
     /** The proof of who a generation of the directory's members are, or null if this copy does not show it. */
-    public @Nullable List<Handover> handoversTo(int generation) {
-        return handovers.leadingTo(generation);
+    public @Nullable List<MembershipProof> handoversTo(int generation) {
+        return membershipProofs.leadingTo(generation);
     }
 
     /** What this copy can prove or confirm to a client. */
@@ -234,12 +237,12 @@ public final class Directory implements Membership {
 
     /** The head that the directory's members should seal next, or null if the present state has its certificate. */
     public @Nullable DirectoryHead newestPendingHead() {
-        return ledger.heads.newestPending();
+        return stateMachine.heads.newestPending();
     }
 
     @Nullable
     DirectoryHead pendingHead(long version) {
-        return ledger.heads.pendingAt(version);
+        return stateMachine.heads.pendingAt(version);
     }
 
     public Reply.Routes routes() {
@@ -318,12 +321,13 @@ public final class Directory implements Membership {
     }
 
     @Override
-    public boolean belongs(int shard, Draft draft) {
-        if (shard == Shards.DIRECTORY || draft.tenantId().equals(Id128.ZERO)) {
-            return shard == Shards.DIRECTORY && draft.tenantId().equals(Id128.ZERO);
+    public boolean belongs(int shard, UnsequencedAppend unsequenced) {
+        if (shard == Shards.DIRECTORY || unsequenced.tenantId().equals(Id128.ZERO)) {
+            return shard == Shards.DIRECTORY && unsequenced.tenantId().equals(Id128.ZERO);
         }
-        Tenant tenant = tenant(draft.tenant());
+        Tenant tenant = tenant(unsequenced.tenant());
         return tenant == null
-                || (tenant.id().equals(draft.tenantId()) && tenant.shards().shardOf(draft.stream()) == shard);
+                || (tenant.id().equals(unsequenced.tenantId())
+                        && tenant.shards().shardOf(unsequenced.stream()) == shard);
     }
 }

@@ -3,9 +3,9 @@ package dev.hawser.directory;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.accounts.Tenant;
-import dev.hawser.protocol.crypto.Enrolment;
-import dev.hawser.protocol.trust.Handover;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TenantProof;
 import java.util.List;
@@ -19,17 +19,17 @@ public final class Prover {
     private record Encoded(Heads.@Nullable Certified of, Reply whole, Reply withMap, Reply headOnly) {}
 
     private final Directory directory;
-    private final Ledger ledger;
+    private final DirectoryStateMachine stateMachine;
     private volatile @Nullable Encoded proofs;
 
-    Prover(Directory directory, Ledger ledger) {
+    Prover(Directory directory, DirectoryStateMachine stateMachine) {
         this.directory = directory;
-        this.ledger = ledger;
+        this.stateMachine = stateMachine;
     }
 
     /** See {@link Request.ProveRoutes}. */
     public Reply routes(long knownMap) {
-        Heads.Certified certified = ledger.heads.certified();
+        Heads.Certified certified = stateMachine.heads.certified();
         Encoded known = proofs;
         if (known == null || !Objects.equals(known.of, certified)) {
             known = prove(certified);
@@ -43,24 +43,24 @@ public final class Prover {
     private Encoded prove(Heads.@Nullable Certified certified) {
         HeadCertificate certificate = certified == null ? null : certified.certificate();
         byte[] map = certified == null ? null : certified.map().bytes();
-        List<Enrolment> successions = directory.successions();
+        List<KeyCertificate> successions = directory.successions();
         // A chain with a gap fails at the client, which then asks another node.
-        List<Handover> handovers = Objects.requireNonNullElse(
+        List<MembershipProof> membershipProofs = Objects.requireNonNullElse(
                 directory.handoversTo(certificate == null ? 0 : certificate.generation()), List.of());
         BiFunction<byte @Nullable [], byte @Nullable [], Reply> with = (genesis, sentMap) -> new Reply.RoutesProof(
-                new RoutesProof(genesis, successions, handovers, certificate, sentMap).encode());
+                new RoutesProof(genesis, successions, membershipProofs, certificate, sentMap).encode());
         return new Encoded(certified, with.apply(directory.genesis().encode(), map), with.apply(null, map),
                 with.apply(null, null));
     }
 
     /** See {@link Request.Confirm}. The caller must know that this copy of the directory is current. */
     public Reply.Confirmation confirm(long knownMap) {
-        return ledger.retirements.since(knownMap, mapVersion(ledger.heads.certified()));
+        return stateMachine.retirements.since(knownMap, mapVersion(stateMachine.heads.certified()));
     }
 
     /** See {@link Request.Locate}. */
     public Reply.Located locate(Tenant tenant, int provenTenants) {
-        TenantProof proof = ledger.accounts.tree.prove(tenant, provenTenants);
+        TenantProof proof = stateMachine.accounts.tree.prove(tenant, provenTenants);
         return proof == null ? new Reply.Located(tenant.shards()) : new Reply.Located(tenant.shards(), proof.encode());
     }
 

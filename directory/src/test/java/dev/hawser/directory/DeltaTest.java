@@ -16,7 +16,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,7 @@ class DeltaTest {
     private final Directory directory = cluster.directory;
 
     private byte[] creating(String tenant) {
-        return cluster.sign(cluster.order(List.of(cluster.tenant(tenant, 1))), 0);
+        return cluster.sign(cluster.command(List.of(cluster.tenant(tenant, 1))), 0);
     }
 
     private Delta next(String tenant) {
@@ -36,9 +36,9 @@ class DeltaTest {
     }
 
     private Delta sealedBy(Delta delta, List<Signer> signers) {
-        Claim claim = delta.checkpoint().claim();
-        return new Delta(delta.entries(), new Checkpoint(claim,
-                signers.stream().map(signer -> signer.seal(claim.digest(directory.cluster()))).toList()));
+        CheckpointBody body = delta.checkpoint().body();
+        return new Delta(delta.entries(), new Checkpoint(body,
+                signers.stream().map(signer -> signer.seal(body.digest(directory.cluster()))).toList()));
     }
 
     private void assertRefused(Rejection reason, Delta delta) {
@@ -72,7 +72,7 @@ class DeltaTest {
         Delta other = next("b");
         assertRefused(Rejection.BROKEN_CHAIN, new Delta(other.entries(), real.checkpoint()));
         assertRefused(Rejection.BAD_SIGNATURE,
-                new Delta(other.entries(), new Checkpoint(other.checkpoint().claim(), real.checkpoint().seals())));
+                new Delta(other.entries(), new Checkpoint(other.checkpoint().body(), real.checkpoint().seals())));
         assertRefused(Rejection.WRONG_SHARD,
                 new Delta(real.entries(), cluster.checkpoint(0, real.entries().getLast().position(), 0)));
         assertRefused(Rejection.BROKEN_CHAIN, cluster.delta(new Position(0, 0, Hash.ZERO), List.of(creating("a"))));
@@ -81,7 +81,7 @@ class DeltaTest {
     @Test
     void retiredKeysCannotExtendTheLog() {
         List<Signer> old = cluster.genesis.voters(Shards.DIRECTORY).stream().map(cluster::signer).toList();
-        old.forEach(signer -> cluster.commit(cluster.keyInUse(signer.enrolment().node(), KeyRank.of(0, 2))));
+        old.forEach(signer -> cluster.commit(cluster.keyInUse(signer.keyCertificate().node(), KeyRank.of(0, 2))));
         assertRefused(Rejection.RETIRED_KEY, sealedBy(next("a"), old));
     }
 

@@ -21,14 +21,14 @@ class KeysTest {
     private final Directory directory = cluster.directory;
 
     private Change issue(int node, long rank) {
-        return new Change.IssueKey(new IssuedKey(cluster.signer(node, rank).enrolment(), List.of()));
+        return new Change.IssueKey(new IssuedKey(cluster.signer(node, rank).keyCertificate(), List.of()));
     }
 
     @Test
     void anOldKeyRetiresOnlyWhenTheNewIsInUse() {
         long rank = KeyRank.of(0, 2);
         assertNull(cluster.run(issue(1, rank)));
-        assertEquals(rank, directory.issuedKey(1).enrolment().rank());
+        assertEquals(rank, directory.issuedKey(1).keyCertificate().rank());
         assertEquals(KeyRank.of(0, 1), directory.keyFloor(1));
         assertEquals("node 1 already has a key as new", cluster.run(issue(1, rank)));
 
@@ -45,7 +45,7 @@ class KeysTest {
         assertNull(cluster.run(Change.RemoveNode.byForce(6)));
         assertEquals(1, directory.authorityFloor());
 
-        assertFalse(directory.wantsReport(cluster.sign(cluster.order(List.of(cluster.tenant("a", 1))), 0)));
+        assertFalse(directory.wantsReport(cluster.sign(cluster.command(List.of(cluster.tenant("a", 1))), 0)));
         assertFalse(directory.wantsReport(cluster.keyInUse(1, KeyRank.of(0, 999))));
         assertTrue(directory.keyFloor(99) > KeyRank.of(0, 999));
         assertEquals(cluster.authorities.getLast().publicKey(), directory.successions().getFirst().key());

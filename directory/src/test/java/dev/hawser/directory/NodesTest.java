@@ -14,7 +14,7 @@ import dev.hawser.directory.topology.NodeState;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,9 +88,9 @@ class NodesTest {
         List<Integer> moved = IntStream.rangeClosed(1, 15).filter(n -> !old.contains(n)).limit(5).boxed().toList();
         cluster.run(new Change.Place(0, 0, moved));
         Position position = Position.origin(directory.cluster(), 0);
-        Claim claim = new Claim(0, position, 1);
-        cluster.commit(Reports.settled(new Checkpoint(claim,
-                old.stream().map(node -> cluster.signer(node).seal(claim.digest(directory.cluster()))).toList())));
+        CheckpointBody body = new CheckpointBody(0, position, 1);
+        cluster.commit(Reports.settled(new Checkpoint(body,
+                old.stream().map(node -> cluster.signer(node).seal(body.digest(directory.cluster()))).toList())));
         assertTrue(directory.hosts(0, old.getFirst()) && directory.hosts(0, moved.getFirst()));
 
         assertEquals(Set.of(0), cluster.commit(cluster.settled(0)).changedShards());

@@ -5,8 +5,8 @@ import dev.hawser.api.Key;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Order;
 import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
@@ -14,16 +14,16 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +74,7 @@ final class TestCluster {
     Signer signer(int node, long rank) {
         return signers.computeIfAbsent(List.of((long) node, rank), _ -> {
             SigningKey key = SigningKey.generate(random);
-            return new Signer(genesis.cluster(), Enrolment.issue(genesis.cluster(),
+            return new Signer(genesis.cluster(), KeyCertificate.issue(genesis.cluster(),
                     authorities.get(KeyRank.authority(rank)), node, rank, key.publicKey()), key);
         });
     }
@@ -85,20 +85,21 @@ final class TestCluster {
 
     /** Sealed by the fewest members that make a majority. */
     Checkpoint checkpoint(int shard, Position position, int generation) {
-        Claim claim = new Claim(shard, position, generation);
+        CheckpointBody body = new CheckpointBody(shard, position, generation);
         List<Integer> voters = directory.voters(shard, generation);
-        return new Checkpoint(claim,
+        return new Checkpoint(body,
                 voters.stream().filter(node -> !topology().node(node).removed()).limit(voters.size() / 2 + 1)
-                        .map(node -> signer(node).seal(claim.digest(genesis.cluster()))).toList());
+                        .map(node -> signer(node).seal(body.digest(genesis.cluster()))).toList());
     }
 
     Delta delta(Position after, List<byte[]> records) {
         List<Entry> entries = new ArrayList<>();
         Position last = after;
         for (byte[] record : records) {
-            Draft draft = new Draft(Id128.ZERO, "", "", Id128.ZERO, List.of(Event.binary("r", "", record)));
+            UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "", Id128.ZERO,
+                    List.of(Event.binary("r", "", record)));
             entries.add(new Entry(genesis.cluster(), Shards.DIRECTORY, 1, last.index() + 1, last.hash(),
-                    new Batch(last.index() + 1, nowMillis, draft)));
+                    new EventBatch(last.index() + 1, nowMillis, unsequenced)));
             last = entries.getLast().position();
         }
         return new Delta(entries, checkpoint(Shards.DIRECTORY, last, directory.settledGeneration(Shards.DIRECTORY)));
@@ -111,19 +112,19 @@ final class TestCluster {
         return applied;
     }
 
-    Order order(List<? extends Change> changes) {
-        return new Order(Id128.random(random), "ada", nowMillis, List.copyOf(changes));
+    SignedCommand command(List<? extends Change> changes) {
+        return new SignedCommand(Id128.random(random), "ada", nowMillis, List.copyOf(changes));
     }
 
-    byte[] sign(Order order, int authority) {
-        return order.sign(genesis.cluster(), authority, authorities.get(authority));
+    byte[] sign(SignedCommand command, int authority) {
+        return command.sign(genesis.cluster(), authority, authorities.get(authority));
     }
 
     /** Returns the refusal, or null. */
     String run(List<? extends Change> changes) {
-        Order order = order(changes);
-        commit(sign(order, topology().authorities().size() - 1));
-        return directory.outcome(order.id()).refusal();
+        SignedCommand command = command(changes);
+        commit(sign(command, topology().authorities().size() - 1));
+        return directory.outcome(command.id()).refusal();
     }
 
     String run(Change... changes) {

@@ -10,8 +10,8 @@ import dev.hawser.api.Event;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
-import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;
+import dev.hawser.proof.TrustEvidence;
 import dev.hawser.protocol.Shards;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,9 +68,9 @@ class IndependentVerifierIT {
         for (String root : List.of(clusterId, "cluster/ca.pem", "cluster/node-1/genesis")) {
             assertEquals(3, verify(root, "first.json rotated.json moved.json").ok().out().lines().count());
         }
-        Grounds grounds = ReceiptJson.decode(Files.readAllBytes(dir.resolve("moved.json"))).proof().grounds();
-        assertFalse(grounds.successions().isEmpty());
-        assertFalse(grounds.handovers().isEmpty());
+        TrustEvidence evidence = ReceiptJson.decode(Files.readAllBytes(dir.resolve("moved.json"))).proof().evidence();
+        assertFalse(evidence.successions().isEmpty());
+        assertFalse(evidence.membershipProofs().isEmpty());
         assertAllRefused(1, verify("0".repeat(64), "first.json"));
     }
 

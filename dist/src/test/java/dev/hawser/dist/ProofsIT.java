@@ -18,14 +18,14 @@ import dev.hawser.proof.End;
 import dev.hawser.proof.ExportFile;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.FolderAudit;
-import dev.hawser.proof.Grounds;
 import dev.hawser.proof.ReceiptJson;
+import dev.hawser.proof.TrustEvidence;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -96,8 +96,9 @@ class ProofsIT {
     private static void askWhatIsNotSigned(LocalCluster cluster, int node) throws IOException {
         try (HawserClient client = cluster.connect()) {
             ProofCalls calls = new ProofCalls(client, "acme");
-            foundersGrounds = refusal(calls.grounds(node, IntStream.range(0, 3)
-                    .mapToObj(shard -> new Claim(shard, Position.origin(Hash.parse(clusterId), shard), 0)).toList()));
+            foundersGrounds = refusal(calls.evidence(node, IntStream.range(0, 3)
+                    .mapToObj(shard -> new CheckpointBody(shard, Position.origin(Hash.parse(clusterId), shard), 0))
+                    .toList()));
             longChallenge = refusal(calls.end(node, 0, "x".repeat(End.MAX_CHALLENGE_BYTES + 1)));
         }
     }
@@ -134,9 +135,9 @@ class ProofsIT {
             JsonNode verdict = auditor.run("verify", "after.json", "--trust", root, "--json").json();
             assertEquals("inv-1", verdict.get("id").asText());
         }
-        Grounds grounds = ReceiptJson.decode(Files.readAllBytes(dir.resolve("after.json"))).proof().grounds();
-        assertEquals(1, grounds.successions().size());
-        assertTrue(grounds.handovers().size() >= 2);
+        TrustEvidence evidence = ReceiptJson.decode(Files.readAllBytes(dir.resolve("after.json"))).proof().evidence();
+        assertEquals(1, evidence.successions().size());
+        assertTrue(evidence.membershipProofs().size() >= 2);
     }
 
     @Test
@@ -171,8 +172,8 @@ class ProofsIT {
         try (InputStream in = Files.newInputStream(dir.resolve("acme.export"));
                 OutputStream out = Files.newOutputStream(dir.resolve("cut.export"))) {
             ExportHead head = new ExportFile(in, TrustRoot.of(Hash.parse(clusterId))).checker().head();
-            ExportFile.writeHead(out, new ExportHead(head.grounds(), head.checkpoints().stream()
-                    .map(each -> each.claim().shard() == early.claim().shard() ? early : each).toList(),
+            ExportFile.writeHead(out, new ExportHead(head.evidence(), head.checkpoints().stream()
+                    .map(each -> each.body().shard() == early.body().shard() ? early : each).toList(),
                     head.completeness()));
         }
         auditor.run("verify", "cut.export", "--trust", "root.pem").fails(1, "the export ends early");

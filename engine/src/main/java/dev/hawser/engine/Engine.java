@@ -6,29 +6,29 @@ import dev.hawser.api.pools.Reservation;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
-import dev.hawser.engine.directory.DirectoryDesk;
+import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
+import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
-import dev.hawser.engine.directory.Lookout;
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.loop.Pacer;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.engine.replicas.RefusedException;
 import dev.hawser.engine.replicas.Repairs;
 import dev.hawser.engine.replicas.ReplicaHost;
+import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.replicas.Vouching;
 import dev.hawser.engine.requests.Appends;
-import dev.hawser.engine.requests.Currency;
-import dev.hawser.engine.requests.FrontDoor;
+import dev.hawser.engine.requests.DirectoryFreshness;
 import dev.hawser.engine.requests.Proposals;
+import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.crypto.Signer;
@@ -58,20 +58,20 @@ public final class Engine {
 
     private final long boot;
     private final Loop loop;
-    private final Liveness liveness;
+    private final FailureDetector failureDetector;
     private final Flusher flusher;
-    private final Pacer pacer;
+    private final Linger linger;
     private final ShardSet shards;
-    private final Currency currency;
-    private final FrontDoor door;
+    private final DirectoryFreshness freshness;
+    private final RequestHandler requestHandler;
     private final DirectorySync sync;
-    private final DirectoryDesk desk;
-    private final Lookout lookout;
+    private final DirectoryWriter directoryWriter;
+    private final DirectoryReporter directoryReporter;
     private final Endorser endorser;
     private final Inbound inbound;
     private final Vouching vouching;
     private final Reporter reporter;
-    private final Turns turns;
+    private final DutyCycle dutyCycle;
 
     private volatile boolean founded;
 
@@ -89,69 +89,70 @@ public final class Engine {
         ShardTable hosted = new ShardTable(directory.shardCount());
         loop = new Loop(settings, platform, directory, store, hosted::peek);
         Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
-        liveness = new Liveness(loop, boot);
+        failureDetector = new FailureDetector(loop, boot);
         flusher = new Flusher(loop, signer);
-        pacer = new Pacer(settings, loop.now());
+        linger = new Linger(settings, loop.now());
         Repairs repairs = new Repairs(loop, hosted, flusher);
         CatchUp catchUp = new CatchUp(loop, flusher, repairs);
         Proposals proposals = new Proposals();
-        shards = new ShardSet(loop, hosted, liveness, new ReplicaHost(loop, flusher, liveness, catchUp, pacer), repairs,
+        shards = new ShardSet(loop, hosted, failureDetector,
+                new ReplicaHost(loop, flusher, failureDetector, catchUp, linger), repairs,
                 (shard, set) -> new Appends(shard, set, proposals));
-        currency = new Currency(shards, flusher);
-        door = new FrontDoor(loop, shards, currency);
-        sync = new DirectorySync(loop, flusher, liveness, this::directoryAdvanced);
-        desk = new DirectoryDesk(loop, flusher, shards, sync);
-        lookout = new Lookout(loop, flusher, liveness, desk);
-        endorser = new Endorser(loop, flusher, desk);
-        inbound = new Inbound(shards, proofs, catchUp, sync, desk);
+        freshness = new DirectoryFreshness(shards, flusher);
+        requestHandler = new RequestHandler(loop, shards, freshness);
+        sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
+        directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
+        directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
+        endorser = new Endorser(loop, flusher, directoryWriter);
+        inbound = new Inbound(shards, proofs, catchUp, sync, directoryWriter);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        reporter = new Reporter(loop, hosted, liveness, door, lookout);
-        turns = new Turns(loop, flusher, pacer, catchUp, liveness, this::tick);
+        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter);
+        dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
         secondAt = loop.now();
         sync.replay();
-        shards.start(boot, firstBoot, desk::report, desk::publish);
+        shards.start(boot, firstBoot, directoryWriter::report, directoryWriter::publish);
         flusher.afterSync(() -> founded = true);
         loop.later(() -> directoryAdvanced(Set.of()));
     }
 
     /** Does one turn's work, and returns the nanoseconds until the next is due, unless a wake comes first. */
     public long step() {
-        return turns.step();
+        return dutyCycle.step();
     }
 
     private boolean tick(long late) {
         long failure = loop.settings.failureNanos();
         boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < failure;
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
-        liveness.look(healthy, queueing, flusher.syncWaitNanos(), late, shards.led(), shards.timers);
+        failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, shards.led(), shards.timers);
         shards.waits.tick();
-        boolean restless = shards.timers.tick();
+        boolean due = shards.timers.tick();
         loop.runDeferred();
-        door.tick(flusher.diskStillNanos() > failure / 6);
+        requestHandler.tick(flusher.diskStillNanos() > failure / 6);
         sync.tick();
-        desk.tick();
+        directoryWriter.tick();
         endorser.review();
-        pacer.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
+        linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
-            desk.eachSecond();
-            lookout.eachSecond();
+            directoryWriter.eachSecond();
+            directoryReporter.eachSecond();
             vouching.eachSecond();
         }
-        return restless;
+        return due;
     }
 
     private void directoryAdvanced(Set<Integer> changedShards) {
         shards.reconcile(changedShards);
-        desk.answerApplied();
+        directoryWriter.answerApplied();
         endorser.review();
         loop.platform.connect(loop.directory.peersOf(loop.self()));
         loop.platform.directoryChanged();
         long version = loop.directory.version();
-        flusher.afterSync(() -> liveness.directorySynced(version));
+        flusher.afterSync(() -> failureDetector.directorySynced(version));
     }
 
     /** Takes one frame from a peer. The buffer is not kept. */
@@ -180,13 +181,13 @@ public final class Engine {
      * and grows with its page; the caller closes it.
      */
     public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
-        door.handle(request, reservation, reply);
+        requestHandler.handle(request, reservation, reply);
     }
 
     /** At the directory's leader, appends a record. The reply's version is its index, once it is applied here. */
     public CompletableFuture<Reply> submit(byte[] record) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        loop.post(() -> desk.append(List.of(record), reply::complete));
+        loop.post(() -> directoryWriter.append(List.of(record), reply::complete));
         return reply;
     }
 
@@ -197,7 +198,7 @@ public final class Engine {
 
     /**
      * Gathers a checkpoint on a committed entry, or, with index 0, on a commit that is at least as new as this call.
-     * It fails with {@link RefusedException} if this replica cannot.
+     * It fails with {@link RequestRefusedException} if this replica cannot.
      */
     public CompletableFuture<Checkpoint> checkpoint(int shard, long index) {
         return atReplica(shard, (hosted, result) -> hosted.checkpoint(index, result));
@@ -205,7 +206,7 @@ public final class Engine {
 
     /**
      * A committed position that covers all that was committed anywhere before this call, proved as for a fresh read.
-     * It fails with {@link RefusedException} if this replica cannot prove one.
+     * It fails with {@link RequestRefusedException} if this replica cannot prove one.
      */
     public CompletableFuture<Position> freshCommit(int shard) {
         return atReplica(shard, HostedShard::freshCommit);
@@ -216,7 +217,7 @@ public final class Engine {
         loop.post(() -> {
             HostedShard hosted = shards.get(shard);
             if (hosted == null) {
-                result.completeExceptionally(new RefusedException(shards.misrouted(shard)));
+                result.completeExceptionally(new RequestRefusedException(shards.misrouted(shard)));
             } else {
                 work.accept(hosted, result);
             }
@@ -225,7 +226,7 @@ public final class Engine {
     }
 
     public CompletableFuture<NodeReport> report() {
-        return onLoop(() -> reporter.report(boot, signer().enrolment().rank()));
+        return onLoop(() -> reporter.report(boot, signer().keyCertificate().rank()));
     }
 
     /** A replica, for reading its state on the thread that calls {@link #step()}, as the simulator's checkers do. */
@@ -240,12 +241,12 @@ public final class Engine {
 
     /** Tells the node of its own key floor, which a node that its peers shut out cannot learn from the directory. */
     public void learnKeyFloor(long floor) {
-        currency.learnKeyFloor(floor);
+        freshness.learnKeyFloor(floor);
     }
 
     /** Whether this node's key is in force, and its copy of the directory is recent enough to serve clients by. */
     public boolean isCurrent() {
-        return door.isCurrent();
+        return requestHandler.isCurrent();
     }
 
     /** Whether the replicas made at start are durable, so that the first-boot marker can go. */
@@ -255,7 +256,7 @@ public final class Engine {
 
     /** The newest key ordered for this node that is safe to take up. {@link Platform#directoryChanged} announces it. */
     public @Nullable IssuedKey issuedKey() {
-        return lookout.issuedKey();
+        return directoryReporter.issuedKey();
     }
 
     public void useSigner(Signer newer) {
@@ -266,8 +267,8 @@ public final class Engine {
         return flusher.signer();
     }
 
-    public Liveness liveness() {
-        return liveness;
+    public FailureDetector failureDetector() {
+        return failureDetector;
     }
 
     public long boot() {

@@ -1,17 +1,17 @@
 package dev.hawser.engine;
 
-import dev.hawser.engine.directory.DirectoryDesk;
 import dev.hawser.engine.directory.DirectorySync;
+import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.loop.Counters;
-import dev.hawser.engine.loop.Errand;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Prefetch;
+import dev.hawser.engine.loop.ShardTask;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.BadSignatureLimiter;
 import dev.hawser.peer.gate.Gate;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
-import dev.hawser.peer.gate.Ration;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
@@ -24,26 +24,26 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     private final Loop loop;
     private final Gate gate;
-    private final Ration ration;
+    private final BadSignatureLimiter limiter;
     private final ShardSet shards;
     private final CatchUp catchUp;
     private final DirectorySync sync;
-    private final DirectoryDesk desk;
+    private final DirectoryWriter directoryWriter;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
 
-    Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, DirectorySync sync, DirectoryDesk desk) {
+    Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, DirectorySync sync, DirectoryWriter directoryWriter) {
         this.shards = shards;
         this.catchUp = catchUp;
         this.sync = sync;
-        this.desk = desk;
+        this.directoryWriter = directoryWriter;
         loop = shards.loop;
-        ration = new Ration(loop.platform::nanos);
-        gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections(), ration);
+        limiter = new BadSignatureLimiter(loop.platform::nanos);
+        gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections(), limiter);
     }
 
     void offer(Peer from, ByteBuffer frame) {
-        if (ration.isSpent(from)) {
+        if (limiter.isSpent(from)) {
             loop.counters.add(Counters.Kind.FRAMES_RATIONED, 1);
         } else {
             receive(from, frame);
@@ -58,9 +58,9 @@ final class Inbound {
             long bytes = Math.max((long) encodedBytes * some.size() / passed.size(), entryWeight(some));
             long arrivedAt = loop.platform.nanos();
             waitingBytes.addAndGet(bytes);
-            loop.post(Errand.forMessages(some, () -> take(some, bytes, arrivedAt)));
+            loop.post(ShardTask.forMessages(some, () -> take(some, bytes, arrivedAt)));
         }
-        if (!passed.isEmpty() && loop.settings.frugal()) {
+        if (!passed.isEmpty() && loop.settings.syncBeforeSend()) {
             loop.platform.wake();
         }
     }
@@ -100,7 +100,7 @@ final class Inbound {
                 : route(from.node(), verified);
         if (rejection != null) {
             loop.counters.rejections().count(from.node(), rejection);
-            ration.refused(from, rejection, verified.costSignature());
+            limiter.refused(from, rejection, verified.costSignature());
         }
         loop.runDeferred();
     }
@@ -117,7 +117,7 @@ final class Inbound {
                 return sync.accept(deltas.deltas());
             }
             case Message.Pull pull -> sync.onPull(from, pull.after());
-            case Message.Report report -> desk.onReport(from, report);
+            case Message.Report report -> directoryWriter.onReport(from, report);
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
         }
         return null;

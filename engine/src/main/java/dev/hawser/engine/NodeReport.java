@@ -2,8 +2,8 @@ package dev.hawser.engine;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.List;
 
 /**
@@ -25,11 +25,12 @@ public record NodeReport(int node, long boot, long keyRank, long directoryVersio
      *
      * @param leader the leader that this replica believes to be at work, or 0
      * @param writable whether this replica leads, and an append to it can commit
-     * @param roster the committed one
+     * @param configuration the committed one
      * @param appended entries committed here since this node started: a measure of load
      * @param trouble what stops this replica from serving, and what to do about it; empty if nothing does
      */
-    public record ReplicaReport(int shard, int leader, long term, Standing standing, boolean writable, Roster roster,
+    public record ReplicaReport(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
+            Configuration configuration,
             Position committed, long last, long appended, String trouble) {}
 
     /** How many of one peer's messages were refused for one reason. */

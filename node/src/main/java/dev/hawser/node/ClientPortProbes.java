@@ -91,8 +91,8 @@ final class ClientPortProbes implements AutoCloseable {
         }
 
         void round(String address) {
-            if (!engine.liveness().reachable(node)) {
-                // A node opens its client port before it sends a pulse, so until then silence says nothing.
+            if (!engine.failureDetector().reachable(node)) {
+                // A node opens its client port before it sends a heartbeat, so until then silence says nothing.
                 reset(ProbeResult.PENDING);
                 return;
             }
@@ -180,7 +180,7 @@ final class ClientPortProbes implements AutoCloseable {
         }
 
         private void report(ProbeResult result) {
-            engine.liveness().clientAccess().probed(node, result);
+            engine.failureDetector().clientAccess().probed(node, result);
         }
 
         @Override

@@ -95,7 +95,7 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(parts.loop()::stop);
             onClose(wiring.links);
             operations = new Operations(directory, wiring.engine::isCurrent, alarms, threads);
-            wiring.keeper.register(operations);
+            wiring.keyRotation.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
                     () -> directory.prover().routes(Request.ProveRoutes.NOTHING),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())
@@ -129,17 +129,17 @@ public final class Node implements NodeContext, AutoCloseable {
         AdminOperations.register(this, operations());
         ProofOperations.register(operations, engine(), client);
         NodeConfig config = config();
-        ClientPort port = new ClientPort(shown -> new ClientDoor(engine().directory(), shown, this::dispatch),
+        ClientPort port = new ClientPort(shown -> new PassFilter(engine().directory(), shown, this::dispatch),
                 buffers, refusals());
         // The port bounds its own connections, by who pays for them.
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
-                Integer.MAX_VALUE, secured -> wiring.keeper.relays.admit(secured, port::serve), refusals()));
+                Integer.MAX_VALUE, secured -> wiring.keyRotation.relays.admit(secured, port::serve), refusals()));
         onClose(new HttpServer(this));
         onClose(new ClientPortProbes(config.node(), engine(), threads().network().next(), () -> keys().dialPeer(),
                 config.failureTimeout()));
         wiring.start();
-        onClose(wiring.keeper.inquireWhenOutOfTouch());
-        Future<?> reviews = threads().pulses().scheduleWithFixedDelay(wiring.keeper::review, 0, REVIEW_MINUTES,
+        onClose(wiring.keyRotation.inquireWhenOutOfTouch());
+        Future<?> reviews = threads().heartbeats().scheduleWithFixedDelay(wiring.keyRotation::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
         closeOldKeysConnections(port);
@@ -158,12 +158,12 @@ public final class Node implements NodeContext, AutoCloseable {
 
     @Override
     public void handle(Request request, Consumer<Reply> reply) {
-        new ClientDoor(engine().directory(), null, this::dispatch).handle(request, pools(), reply);
+        new PassFilter(engine().directory(), null, this::dispatch).handle(request, pools(), reply);
     }
 
     @Override
     public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
-        new ClientDoor(engine().directory(), null, (admitted, reservation, answer) -> {
+        new PassFilter(engine().directory(), null, (admitted, reservation, answer) -> {
             long page = Footprint.expectedReply(admitted);
             if ((page <= Reservation.SMALL_BYTES || !reservation.isPayerOutOfMemory())
                     && reservation.add(Resource.BYTES, page)) {
@@ -219,7 +219,7 @@ public final class Node implements NodeContext, AutoCloseable {
 
     @Override
     public boolean isKeyRetired() {
-        return wiring.keeper.isKeyRetired();
+        return wiring.keyRotation.isKeyRetired();
     }
 
     @Override

@@ -13,7 +13,7 @@ import dev.hawser.node.peers.PeerLinks;
 import dev.hawser.node.runtime.BufferedRandom;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.peer.gate.Peer;
-import dev.hawser.peer.message.Parcel;
+import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.storage.Store;
 import dev.hawser.transport.Refusal;
 import java.io.IOException;
@@ -32,7 +32,7 @@ final class Wiring implements Platform, LinkHost {
 
     final PeerLinks links;
     final Engine engine;
-    final KeyKeeper keeper;
+    final KeyRotation keyRotation;
 
     private final Node.Parts parts;
     private final Directory directory;
@@ -50,9 +50,9 @@ final class Wiring implements Platform, LinkHost {
         Settings settings = Settings.of(config.node(), failureMillis, config.repairGrace().toMillis(),
                 config.memoryBytes(), config.cores());
         links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
-                settings.pulseMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
+                settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
-                threads.network(), threads.links(), threads.pulses());
+                threads.network(), threads.links(), threads.heartbeats());
         firstBoot = Files.exists(config.bundle().firstBoot());
         try {
             engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
@@ -60,11 +60,11 @@ final class Wiring implements Platform, LinkHost {
             links.close();
             throw e;
         }
-        keeper = new KeyKeeper(parts, links, engine);
+        keyRotation = new KeyRotation(parts, links, engine);
     }
 
     void start() {
-        keeper.directoryChanged();
+        keyRotation.directoryChanged();
         links.connect(directory.peersOf(parts.config().node()));
         links.start();
         parts.loop().start(this::step);
@@ -128,8 +128,8 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public void send(int node, List<Parcel> frame) {
-        links.send(node, out -> Parcel.writeFrame(directory.cluster(), frame, out));
+    public void send(int node, List<EncodedMessage> frame) {
+        links.send(node, out -> EncodedMessage.writeFrame(directory.cluster(), frame, out));
     }
 
     @Override
@@ -144,7 +144,7 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public void directoryChanged() {
-        keeper.directoryChanged();
+        keyRotation.directoryChanged();
     }
 
     @Override
@@ -177,18 +177,18 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public byte[] pulse(int to) {
-        return engine.liveness().pulse(to);
+    public byte[] heartbeat(int to) {
+        return engine.failureDetector().heartbeat(to);
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer pulse) {
-        engine.liveness().heard(from, pulse);
+    public void heard(Peer from, ByteBuffer heartbeat) {
+        engine.failureDetector().heard(from, heartbeat);
     }
 
     @Override
     public void lost(int node) {
-        engine.liveness().lost(node);
+        engine.failureDetector().lost(node);
     }
 
     @Override

@@ -18,7 +18,7 @@ import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.transport.RefusedException;
+import dev.hawser.transport.PeerRefusedException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -116,9 +116,9 @@ class BundleTest {
         PublicKeys next = keyRing().next();
         assertArrayEquals(next.encode(), keyRing().next().encode());
         PublicKeys stranger = SecretKeys.generate().publicKeys();
-        assertThrows(RefusedException.class, () -> keyRing().adopt(authority.issue(id, 1, 2, stranger, List.of())));
-        assertThrows(RefusedException.class, () -> keyRing().adopt(authority.issue(id, 2, 2, next, List.of())));
-        assertThrows(RefusedException.class,
+        assertThrows(PeerRefusedException.class, () -> keyRing().adopt(authority.issue(id, 1, 2, stranger, List.of())));
+        assertThrows(PeerRefusedException.class, () -> keyRing().adopt(authority.issue(id, 2, 2, next, List.of())));
+        assertThrows(PeerRefusedException.class,
                 () -> keyRing().adopt(Authority.create().issue(id, 1, 2, next, List.of())));
         assertTrue(keyRing().adopt(authority.issue(id, 1, 2, next, List.of())));
         assertTrue(keyRing().adopt(authority.issue(id, 1, 3, next, List.of())));

@@ -26,8 +26,8 @@ import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.NodeConnection;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -239,7 +239,7 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
 
     private Refusal refusal(Profile profile, int node, long floor) {
         Throwable cause = assertThrows(CompletionException.class, () -> open(profile, node, floor)).getCause();
-        return assertInstanceOf(RefusedException.class, cause).refusal();
+        return assertInstanceOf(PeerRefusedException.class, cause).refusal();
     }
 
     private NodeConnection open(Profile profile, int node, long floor) {

@@ -12,11 +12,11 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.peers.Hello;
-import dev.hawser.node.peers.Lane;
+import dev.hawser.node.peers.PeerChannel;
+import dev.hawser.peer.gate.BadSignatureLimiter;
 import dev.hawser.peer.gate.Gate;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
-import dev.hawser.peer.gate.Ration;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
 import dev.hawser.peer.gate.Verified;
@@ -98,7 +98,7 @@ class ProtocolVersionsTest implements NodeConnection.Listener {
 
     @Test
     void anOldPeerIsRefusedInWordsThatItCanPrint() throws Exception {
-        WireReader in = new Raw(oldDialler(), spec.peer()).ask(new Hello(Lane.DATA, 7, 1, "")::write);
+        WireReader in = new Raw(oldDialler(), spec.peer()).ask(new Hello(PeerChannel.DATA, 7, 1, "")::write);
 
         assertEquals(1, in.u8());
         in.skip(1 + Long.BYTES);
@@ -141,7 +141,8 @@ class ProtocolVersionsTest implements NodeConnection.Listener {
 
         Directory directory = node.engine().directory();
         Rejections rejections = new Rejections();
-        List<Verified> passed = new Gate(1, directory, new Proofs(directory), rejections, new Ration(System::nanoTime))
+        List<Verified> passed = new Gate(1, directory, new Proofs(directory), rejections,
+                new BadSignatureLimiter(System::nanoTime))
                 .admit(new Peer(2, second.rank()), ByteBuffer.wrap(frame));
 
         assertEquals(List.of(new Message.Pull(1), new Message.Pull(3)),

@@ -139,7 +139,7 @@ class RemovedNodeTest {
         HeadCertificate oneVoice = new HeadCertificate(signed.head(), signed.generation(),
                 signed.seals().subList(0, 1));
         assertEquals(0, FloorInquiry.provenFloor(stale, 3, new Reply.RoutesProof(
-                new RoutesProof(null, proof.successions(), proof.handovers(), oneVoice, proof.map()).encode())));
+                new RoutesProof(null, proof.successions(), proof.membershipProofs(), oneVoice, proof.map()).encode())));
     }
 
     @Test

@@ -13,7 +13,7 @@ import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,8 +53,8 @@ class RevokedCredentialTest {
             String key = issue(cluster, bearer, Access.ADMIN);
             cluster.admin().append("acme", "account", List.of(Event.json("secret", "", "1")));
             cluster.admin().atNode(3).read("acme", "account", ReadOptions.forward());
-            Claim claim = cluster.node(3).engine().checkpoint(0, 0).join().claim();
-            WireWriter page = claim.write(new WireWriter().string("acme")).number(1).number(claim.position().index());
+            CheckpointBody body = cluster.node(3).engine().checkpoint(0, 0).join().body();
+            WireWriter page = body.write(new WireWriter().string("acme")).number(1).number(body.position().index());
             assertInstanceOf(Reply.Result.class, call(cluster.node(3), key, "proof-page", page));
 
             cluster.stopNode(3);

@@ -4,8 +4,8 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Order;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.node.config.ClusterFounder;
@@ -124,7 +124,7 @@ public final class TestCluster implements AutoCloseable {
 
     public Outcome order(Authority signer, Change... changes) {
         Id128 id = Id128.random(ThreadLocalRandom.current());
-        byte[] record = new Order(id, "test", System.currentTimeMillis(), List.of(changes))
+        byte[] record = new SignedCommand(id, "test", System.currentTimeMillis(), List.of(changes))
                 .sign(founded.genesis().cluster(), signer.epoch(), signer.signingKey());
         Await.until("the directory's leader takes the order", () -> nodes().stream().anyMatch(
                 node -> node.engine().submit(record).join() instanceof Reply.Appended

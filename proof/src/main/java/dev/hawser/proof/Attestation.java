@@ -9,7 +9,7 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -22,14 +22,14 @@ public record Attestation(String tenant, Id128 id, ShardRange shards, List<Seats
     public record Seats(int shard, int generation, List<Integer> voters) {}
 
     /** Returns null if this copy of the directory does not yet know a generation that a claim names. */
-    public static @Nullable Attestation of(Directory directory, Tenant tenant, List<Claim> claims) {
+    public static @Nullable Attestation of(Directory directory, Tenant tenant, List<CheckpointBody> bodies) {
         List<Seats> seats = new ArrayList<>();
-        for (Claim claim : claims) {
-            List<Integer> voters = directory.voters(claim.shard(), claim.generation());
+        for (CheckpointBody body : bodies) {
+            List<Integer> voters = directory.voters(body.shard(), body.generation());
             if (voters == null) {
                 return null;
             }
-            seats.add(new Seats(claim.shard(), claim.generation(), voters));
+            seats.add(new Seats(body.shard(), body.generation(), voters));
         }
         return new Attestation(tenant.name(), tenant.id(), tenant.shards(), seats);
     }

@@ -2,12 +2,12 @@ package dev.hawser.proof;
 
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
@@ -19,7 +19,7 @@ final class ChainAudit {
     private final Signers signers;
     private final int shard;
     private Position last;
-    private Roster roster;
+    private Configuration configuration;
     private int leader;
     /** The last index under the seal of a key that the trust root does not know to be retired. */
     private long confirmed;
@@ -34,38 +34,39 @@ final class ChainAudit {
         if (founders == null) {
             throw ProofException.at(shard, 1, "the cluster has no such shard");
         }
-        roster = Roster.founding(founders);
+        configuration = Configuration.founding(founders);
     }
 
     Position last() {
         return last;
     }
 
-    void accept(Run run) {
+    void accept(SealedBatch batch) {
         Position before = last;
-        for (Entry entry : run.entries()) {
-            require(entry.shard() == shard && entry.follows(last) && entry.term() == run.first().term(),
+        for (Entry entry : batch.entries()) {
+            require(entry.shard() == shard && entry.follows(last) && entry.term() == batch.first().term(),
                     last.index() + 1, "it does not link to the entry before it");
-            require(entry.body() instanceof Batch batch
-                    ? membership.belongs(shard, batch.draft())
-                    : run.entries().size() == 1, entry.index(), "it does not belong here");
+            require(entry.body() instanceof EventBatch eventBatch
+                    ? membership.belongs(shard, eventBatch.unsequenced())
+                    : batch.entries().size() == 1, entry.index(), "it does not belong here");
             last = entry.position();
         }
-        long first = run.first().index();
+        long first = batch.first().index();
         String sealed = first == last.index() ? "its seal" : "the seal on it and those through " + last.index();
-        require(proofs.verifies(run.seal(), last.hash()), first, sealed + " does not verify, so something was altered");
-        Roster next = roster;
-        if (run.first().body() instanceof Control control) {
-            acceptControl(control, before);
-            next = control.roster();
+        require(proofs.verifies(batch.seal(), last.hash()), first,
+                sealed + " does not verify, so something was altered");
+        Configuration next = configuration;
+        if (batch.first().body() instanceof ControlEntry controlEntry) {
+            acceptControl(controlEntry, before);
+            next = controlEntry.configuration();
         } else {
             require(last.term() == before.term(), first, "its term was never opened");
         }
-        require(run.seal().node() == leader, first,
-                sealed + " is by node " + run.seal().node() + ", and node " + leader + " led that term");
-        require(roster.honours(run.seal()), first, sealed + " is by a key that was retired before it");
-        roster = next;
-        confirmed = signers.isRetired(run.seal()) ? confirmed : last.index();
+        require(batch.seal().node() == leader, first,
+                sealed + " is by node " + batch.seal().node() + ", and node " + leader + " led that term");
+        require(configuration.honours(batch.seal()), first, sealed + " is by a key that was retired before it");
+        configuration = next;
+        confirmed = signers.isRetired(batch.seal()) ? confirmed : last.index();
     }
 
     /** Retired keys can write any chain, but a later seal by a key in force covers all that is before it. */
@@ -73,13 +74,13 @@ final class ChainAudit {
         require(confirmed == last.index(), confirmed + 1, FolderAudit.UNCONFIRMED);
     }
 
-    private void acceptControl(Control control, Position before) {
-        Ballot ballot = control.proof().ballot();
+    private void acceptControl(ControlEntry controlEntry, Position before) {
+        Ballot ballot = controlEntry.proof().ballot();
         boolean opens = last.term() != before.term();
-        require(ballot.binding() && ballot.shard() == shard && ballot.term() == last.term()
+        require(!ballot.preVote() && ballot.shard() == shard && ballot.term() == last.term()
                 && (opens ? ballot.last().equals(before) : ballot.candidate() == leader)
-                && proofs.check(control.proof()) == null, last.index(), "no majority elected its leader");
-        Roster named = control.roster();
+                && proofs.check(controlEntry.proof()) == null, last.index(), "no majority elected its leader");
+        Configuration named = controlEntry.configuration();
         require(named.voters().equals(membership.voters(shard, named.generation()))
                 && named.incoming().equals(membership.voters(shard, named.target())), last.index(),
                 "its members are not ones that this folder's directory ordered");

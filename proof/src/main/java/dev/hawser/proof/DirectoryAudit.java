@@ -35,7 +35,7 @@ final class DirectoryAudit {
         }
         if (applied.advanced()) {
             Checkpoint checkpoint = delta.checkpoint();
-            int generation = checkpoint.claim().generation();
+            int generation = checkpoint.body().generation();
             List<Integer> voters = Objects.requireNonNull(directory.voters(Shards.DIRECTORY, generation));
             if ((signers.rootNames(generation, voters) || followsConfirmed)
                     && signers.areMajority(voters, checkpoint.seals())) {

@@ -2,10 +2,10 @@ package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExportChecker {
     private final ExportHead head;
     private final Hash cluster;
-    private final Deque<Claim> unfinished = new ArrayDeque<>();
+    private final Deque<CheckpointBody> unfinished = new ArrayDeque<>();
     /** The current shard's. */
     private List<End> ends = List.of();
     private Position last;
@@ -27,8 +27,8 @@ public final class ExportChecker {
     public ExportChecker(ExportHead head, TrustRoot root) {
         head.verify(root);
         this.head = head;
-        cluster = head.grounds().cluster();
-        head.checkpoints().forEach(checkpoint -> unfinished.add(checkpoint.claim()));
+        cluster = head.evidence().cluster();
+        head.checkpoints().forEach(checkpoint -> unfinished.add(checkpoint.body()));
         last = Position.origin(cluster, unfinished.getFirst().shard());
         enterShard();
         leaveFinishedShards();
@@ -39,7 +39,7 @@ public final class ExportChecker {
     }
 
     /** The claims of the shards that are still to come, the current one first. */
-    public List<Claim> unfinished() {
+    public List<CheckpointBody> unfinished() {
         return List.copyOf(unfinished);
     }
 
@@ -59,16 +59,16 @@ public final class ExportChecker {
     /** Checks the next page, and hands over the tenant's own entries in it. */
     public void accept(ExportPage page, Consumer<Entry> own) {
         ProofException.require(!unfinished.isEmpty(), "there is more after the last checkpoint's entry");
-        Claim claim = unfinished.getFirst();
-        if (page.count() < 1 || page.count() > claim.position().index() - last.index()) {
+        CheckpointBody body = unfinished.getFirst();
+        if (page.count() < 1 || page.count() > body.position().index() - last.index()) {
             throw damaged("bad entry count");
         }
         for (ExportPage.Item item : page.items) {
-            link(claim, item.header(), item.position());
+            link(body, item.header(), item.position());
             if (item.own() == null) {
-                acceptOther(claim, item.header());
+                acceptOther(body, item.header());
             } else {
-                own.accept(acceptOwn(claim, item.own()));
+                own.accept(acceptOwn(body, item.own()));
             }
         }
         if (page.damage != null) {
@@ -80,9 +80,9 @@ public final class ExportChecker {
     /** Throws {@link ProofException} unless every shard has reached its checkpoint. */
     public void finish() {
         if (!unfinished.isEmpty()) {
-            Claim claim = unfinished.getFirst();
-            throw ProofException.at(claim.shard(), nextIndex(),
-                    "missing: the file ends here, and the checkpoint is on entry " + claim.position().index());
+            CheckpointBody body = unfinished.getFirst();
+            throw ProofException.at(body.shard(), nextIndex(),
+                    "missing: the file ends here, and the checkpoint is on entry " + body.position().index());
         }
     }
 
@@ -92,30 +92,30 @@ public final class ExportChecker {
                 : ProofException.at(unfinished.getFirst().shard(), nextIndex(), "damaged: " + how);
     }
 
-    private Entry acceptOwn(Claim claim, Entry entry) {
-        if (!(entry.body() instanceof Batch batch) || !batch.owner().equals(head.tenant().id())
-                || !batch.draft().tenant().equals(head.tenant().tenant())) {
-            throw ProofException.at(claim.shard(), entry.index(), "it is not this tenant's");
+    private Entry acceptOwn(CheckpointBody body, Entry entry) {
+        if (!(entry.body() instanceof EventBatch eventBatch) || !eventBatch.owner().equals(head.tenant().id())
+                || !eventBatch.unsequenced().tenant().equals(head.tenant().tenant())) {
+            throw ProofException.at(body.shard(), entry.index(), "it is not this tenant's");
         }
-        events += batch.draft().eventKeys().size();
+        events += eventBatch.unsequenced().eventKeys().size();
         return entry;
     }
 
-    private void acceptOther(Claim claim, Header header) {
+    private void acceptOther(CheckpointBody body, Header header) {
         if (header.ownerTag().equals(Header.ownerTag(head.tenant().id(), header.index()))) {
-            throw ProofException.at(claim.shard(), header.index(), "it is this tenant's, and its events are withheld");
+            throw ProofException.at(body.shard(), header.index(), "it is this tenant's, and its events are withheld");
         }
     }
 
-    private void link(Claim claim, Header header, Position position) {
-        if (header.shard() != claim.shard() || header.index() != nextIndex()) {
-            throw ProofException.at(claim.shard(), nextIndex(), "missing or out of order: entry " + header.index()
+    private void link(CheckpointBody body, Header header, Position position) {
+        if (header.shard() != body.shard() || header.index() != nextIndex()) {
+            throw ProofException.at(body.shard(), nextIndex(), "missing or out of order: entry " + header.index()
                     + " of shard " + header.shard() + " stands in its place");
         }
         if (!header.previous().equals(last.hash())) {
             throw last.index() == 0
-                    ? ProofException.at(claim.shard(), 1, "altered: it does not link to the start of the shard")
-                    : ProofException.at(claim.shard(), last.index(),
+                    ? ProofException.at(body.shard(), 1, "altered: it does not link to the start of the shard")
+                    : ProofException.at(body.shard(), last.index(),
                             "altered: its hash is not the one that entry " + header.index() + " links to");
         }
         last = position;
@@ -141,9 +141,9 @@ public final class ExportChecker {
 
     private void leaveFinishedShards() {
         while (!unfinished.isEmpty() && last.index() == unfinished.getFirst().position().index()) {
-            Claim claim = unfinished.removeFirst();
-            if (!last.equals(claim.position())) {
-                throw ProofException.at(claim.shard(), last.index(),
+            CheckpointBody body = unfinished.removeFirst();
+            if (!last.equals(body.position())) {
+                throw ProofException.at(body.shard(), last.index(),
                         "altered, or the end of a rewritten chain: its hash is not the one in the checkpoint");
             }
             if (!unfinished.isEmpty()) {

@@ -76,7 +76,7 @@ public final class ExportFile {
         if (page == null) {
             return false;
         }
-        checker.accept(new ExportPage(checker.head().grounds().cluster(), page), own);
+        checker.accept(new ExportPage(checker.head().evidence().cluster(), page), own);
         checkedBytes += Integer.BYTES + page.length;
         if (checker.unfinished().isEmpty() && in.read() >= 0) {
             throw checker.damaged("trailing bytes");

@@ -3,7 +3,7 @@ package dev.hawser.proof;
 import dev.hawser.api.Limits;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param completeness null in format 1, where any checkpoint may end a shard, however old
  */
-public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullable Completeness completeness) {
+public record ExportHead(TrustEvidence evidence, List<Checkpoint> checkpoints, @Nullable Completeness completeness) {
     /** Shows that no shard is cut short: for each, in order, its members' answers to the one challenge. */
     public record Completeness(String challenge, List<List<End>> ends) {
         /** The export holds all that was acknowledged before this time, by the slowest of its signers' clocks. */
@@ -27,18 +27,18 @@ public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullabl
     }
 
     /** A head with those of each shard's answers that hold, so that one member's bad answer does not spoil it. */
-    public static ExportHead of(Grounds grounds, List<Checkpoint> checkpoints, String challenge,
+    public static ExportHead of(TrustEvidence evidence, List<Checkpoint> checkpoints, String challenge,
             List<List<End>> answers) {
-        Members members = new Members(grounds, TrustRoot.of(grounds.cluster()));
-        return new ExportHead(grounds, checkpoints, new Completeness(challenge,
+        Members members = new Members(evidence, TrustRoot.of(evidence.cluster()));
+        return new ExportHead(evidence, checkpoints, new Completeness(challenge,
                 IntStream.range(0, checkpoints.size()).mapToObj(at -> answers.get(at).stream()
-                        .filter(end -> holds(members, checkpoints.get(at).claim(), challenge, end)).toList())
+                        .filter(end -> holds(members, checkpoints.get(at).body(), challenge, end)).toList())
                         .toList()));
     }
 
-    private static boolean holds(Members members, Claim claim, String challenge, End end) {
+    private static boolean holds(Members members, CheckpointBody body, String challenge, End end) {
         try {
-            members.requireEnd(claim, challenge, end);
+            members.requireEnd(body, challenge, end);
             return true;
         } catch (ProofException e) {
             return false;
@@ -46,7 +46,7 @@ public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullabl
     }
 
     public Attestation tenant() {
-        return grounds.attestation();
+        return evidence.attestation();
     }
 
     public @Nullable String challenge() {
@@ -62,16 +62,16 @@ public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullabl
 
     /** Throws {@link ProofException} unless the head holds. It says nothing of the pages. */
     public void verify(TrustRoot root) {
-        Members members = new Members(grounds, root);
+        Members members = new Members(evidence, root);
         checkpoints.forEach(members::requireSigned);
-        List<Integer> covered = checkpoints.stream().map(checkpoint -> checkpoint.claim().shard()).toList();
+        List<Integer> covered = checkpoints.stream().map(checkpoint -> checkpoint.body().shard()).toList();
         ProofException.require(covered.equals(tenant().shards().shards()),
                 "it covers shards " + covered + ", and the tenant lives on " + tenant().shards().shards());
         if (completeness != null) {
             ProofException.require(completeness.ends.size() == checkpoints.size(),
                     "it has ends for " + completeness.ends.size() + " of " + checkpoints.size() + " shards");
             for (int at = 0; at < checkpoints.size(); at++) {
-                members.requireEnds(checkpoints.get(at).claim(), completeness.challenge, completeness.ends.get(at));
+                members.requireEnds(checkpoints.get(at).body(), completeness.challenge, completeness.ends.get(at));
             }
         }
     }
@@ -86,7 +86,7 @@ public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullabl
     }
 
     byte[] encode() {
-        WireWriter out = grounds.write(new WireWriter()).list(checkpoints, Checkpoint::write);
+        WireWriter out = evidence.write(new WireWriter()).list(checkpoints, Checkpoint::write);
         if (completeness != null) {
             out.string(completeness.challenge).list(completeness.ends, (ends, to) -> to.list(ends, End::write));
         }
@@ -96,10 +96,12 @@ public record ExportHead(Grounds grounds, List<Checkpoint> checkpoints, @Nullabl
     static ExportHead decode(int format, byte[] bytes) {
         try {
             return WireReader.whole(bytes,
-                    in -> new ExportHead(Grounds.read(in), in.list(Limits.TENANT_SHARDS, Checkpoint::read), format == 1
-                            ? null
-                            : new Completeness(in.string(),
-                                    in.list(Limits.TENANT_SHARDS, from -> from.list(Shards.MAX_MEMBERS, End::read)))));
+                    in -> new ExportHead(TrustEvidence.read(in), in.list(Limits.TENANT_SHARDS, Checkpoint::read),
+                            format == 1
+                                    ? null
+                                    : new Completeness(in.string(),
+                                            in.list(Limits.TENANT_SHARDS,
+                                                    from -> from.list(Shards.MAX_MEMBERS, End::read)))));
         } catch (MalformedException e) {
             throw new ProofException("its head is damaged: " + e.getMessage());
         }

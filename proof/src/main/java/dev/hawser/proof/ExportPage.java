@@ -5,7 +5,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -50,13 +50,13 @@ public final class ExportPage {
     /**
      * Reads a page from {@code first} to at most {@code last}. It starts with the number of entries in it.
      *
-     * @param runs gives the run that holds an index
+     * @param batches gives the run that holds an index
      */
-    public static byte[] encode(LongFunction<Run> runs, Id128 tenantId, long first, long last) {
+    public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last) {
         WireWriter out = new WireWriter(1 << 16).i64(0);
         long next = first;
         while (next <= last && out.size() < BYTES) {
-            for (Entry entry : runs.apply(next).entries()) {
+            for (Entry entry : batches.apply(next).entries()) {
                 if (entry.index() == next && next <= last && out.size() < BYTES) {
                     if (entry.body().owner().equals(tenantId)) {
                         entry.write(out.bool(true));

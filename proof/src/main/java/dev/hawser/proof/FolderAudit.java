@@ -6,9 +6,9 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.recovery.FolderScan;
@@ -60,13 +60,13 @@ public final class FolderAudit {
             FolderScan scan = FolderScan.of(disk);
             ProofException.require(scan.cluster().equals(genesis.cluster()),
                     "its log is from cluster " + scan.cluster());
-            scan.notes().forEach(
+            scan.directoryRecords().forEach(
                     note -> audit.deltas.accept(WireReader.whole(note, in -> Delta.read(genesis.cluster(), in))));
             List<FolderScan.Damage> damage = scan.damage().stream().filter(each -> !each.known()).toList();
             try {
-                scan.forEachRun(Math.min(Runtime.getRuntime().availableProcessors(), MOST_LANES), (run, _) -> {
-                    audit.accept(run);
-                    if (run.first().index() % PROGRESS_EVERY == 0) {
+                scan.forEachBatch(Math.min(Runtime.getRuntime().availableProcessors(), MOST_LANES), (batch, _) -> {
+                    audit.accept(batch);
+                    if (batch.first().index() % PROGRESS_EVERY == 0) {
                         progress.accept(audit.entries.sum());
                     }
                 });
@@ -108,12 +108,12 @@ public final class FolderAudit {
                 + ", fail their checksum";
     }
 
-    private void accept(Run run) {
-        chains.computeIfAbsent(run.shard(), shard -> new ChainAudit(directory, proofs, signers, shard)).accept(run);
-        for (Entry entry : run.entries()) {
+    private void accept(SealedBatch batch) {
+        chains.computeIfAbsent(batch.shard(), shard -> new ChainAudit(directory, proofs, signers, shard)).accept(batch);
+        for (Entry entry : batch.entries()) {
             entries.increment();
-            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof Batch batch) {
-                events.add(batch.draft().eventKeys().size());
+            if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof EventBatch eventBatch) {
+                events.add(eventBatch.unsequenced().eventKeys().size());
             }
         }
     }

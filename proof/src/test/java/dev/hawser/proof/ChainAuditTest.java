@@ -9,8 +9,8 @@ import dev.hawser.directory.Directory;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.trust.ProofException;
 import java.util.List;
 import java.util.Map;
@@ -23,20 +23,20 @@ class ChainAuditTest {
     private final List<Integer> members = world.genesis.voters(0);
     private final int leader = members.getFirst();
 
-    private Run sealed(int node, Entry... entries) {
-        return new Run(List.of(entries), world.seal(node, entries[entries.length - 1].hash()));
+    private SealedBatch sealed(int node, Entry... entries) {
+        return new SealedBatch(List.of(entries), world.seal(node, entries[entries.length - 1].hash()));
     }
 
-    private Run opening(Roster roster, List<Integer> voters) {
-        return sealed(leader, world.add(0, world.control(0, roster, leader, voters)));
+    private SealedBatch opening(Configuration configuration, List<Integer> voters) {
+        return sealed(leader, world.add(0, world.controlEntry(0, configuration, leader, voters)));
     }
 
     private void open() {
-        audit.accept(opening(Roster.founding(members), members.subList(0, 3)));
+        audit.accept(opening(Configuration.founding(members), members.subList(0, 3)));
     }
 
-    private void assertRefused(String message, Run run) {
-        assertEquals(message, assertThrows(ProofException.class, () -> audit.accept(run)).getMessage());
+    private void assertRefused(String message, SealedBatch batch) {
+        assertEquals(message, assertThrows(ProofException.class, () -> audit.accept(batch)).getMessage());
     }
 
     @Test
@@ -49,13 +49,13 @@ class ChainAuditTest {
     @Test
     void refusesALeaderWithoutAMajority() {
         assertRefused("shard 0, entry 1: no majority elected its leader",
-                opening(Roster.founding(members), members.subList(0, 2)));
+                opening(Configuration.founding(members), members.subList(0, 2)));
     }
 
     @Test
     void refusesMembersThatWereNeverOrdered() {
         assertRefused("shard 0, entry 1: its members are not ones that this folder's directory ordered",
-                opening(Roster.founding(List.of(leader)), members));
+                opening(Configuration.founding(List.of(leader)), members));
     }
 
     @Test
@@ -76,7 +76,7 @@ class ChainAuditTest {
         Seal seal = sealed(leader, world.appendNeighbour(0)).seal();
         world.logs.get(0).removeLast();
         assertRefused("shard 0, entry 2: its seal does not verify, so something was altered",
-                new Run(List.of(world.appendNeighbour(0)), seal));
+                new SealedBatch(List.of(world.appendNeighbour(0)), seal));
     }
 
     @Test
@@ -91,7 +91,7 @@ class ChainAuditTest {
     void aChainMustEndUnderAKeyThatTheRootHasNotRetired() {
         ChainAudit current = new ChainAudit(directory, new Proofs(directory),
                 new Signers(world.retirements(Map.of(leader, KeyRank.of(0, 2)))), 0);
-        current.accept(opening(Roster.founding(members), members));
+        current.accept(opening(Configuration.founding(members), members));
         assertEquals("shard 0, entry 1: " + FolderAudit.UNCONFIRMED,
                 assertThrows(ProofException.class, current::finish).getMessage());
 
@@ -107,8 +107,8 @@ class ChainAuditTest {
 
     @Test
     void honoursAKeyOnlyUntilItsRetirement() {
-        audit.accept(opening(Roster.founding(members).withMembers(
-                members.stream().map(node -> new Roster.Member(node, 0, KeyRank.of(0, 2))).toList()), members));
+        audit.accept(opening(Configuration.founding(members).withMembers(
+                members.stream().map(node -> new Configuration.Member(node, 0, KeyRank.of(0, 2))).toList()), members));
         assertRefused("shard 0, entry 2: its seal is by a key that was retired before it",
                 sealed(leader, world.appendNeighbour(0)));
     }

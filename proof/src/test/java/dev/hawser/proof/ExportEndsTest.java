@@ -38,11 +38,11 @@ class ExportEndsTest {
     }
 
     private void append(int shard) {
-        world.add(shard, world.batch(world.acme, "acme", "debts", 1, Event.json("debt", "", "900000")));
+        world.add(shard, world.eventBatch(world.acme, "acme", "debts", 1, Event.json("debt", "", "900000")));
     }
 
     private ExportHead withEnds(String challenge, List<End> ofShard0, List<End> ofShard1) {
-        return new ExportHead(head.grounds(), head.checkpoints(),
+        return new ExportHead(head.evidence(), head.checkpoints(),
                 new ExportHead.Completeness(challenge, List.of(ofShard0, ofShard1)));
     }
 
@@ -55,14 +55,14 @@ class ExportEndsTest {
     void aShardCannotEndAtAnOldCheckpoint() throws Exception {
         verifiers.assertHolds(Retirements.NONE, World.file(head, world.pages()));
         verifiers.assertRefused("shard 0, entry 2: missing: the export ends early", Retirements.NONE,
-                World.file(new ExportHead(head.grounds(), early.checkpoints(), head.completeness()), earlyPages));
+                World.file(new ExportHead(head.evidence(), early.checkpoints(), head.completeness()), earlyPages));
     }
 
     @Test
     void aCheckpointsSealsAreNoEnds() throws Exception {
         Checkpoint checkpoint = head.checkpoints().getFirst();
         assertRefused("bad signature", checkpoint.seals().stream()
-                .map(seal -> new End(checkpoint.claim().position(), World.NOW, seal)).toList());
+                .map(seal -> new End(checkpoint.body().position(), World.NOW, seal)).toList());
     }
 
     @Test
@@ -78,7 +78,7 @@ class ExportEndsTest {
         assertRefused("signed by only 2",
                 world.ends(0, World.CHALLENGE, List.of(members.get(0), members.get(1), members.get(1))));
         assertRefused("not a member", world.ends(0, World.CHALLENGE, List.of(members.get(0), members.get(1), 99)));
-        verifiers.assertRefused("ends for 1 of 2 shards", Retirements.NONE, World.file(new ExportHead(head.grounds(),
+        verifiers.assertRefused("ends for 1 of 2 shards", Retirements.NONE, World.file(new ExportHead(head.evidence(),
                 head.checkpoints(), new ExportHead.Completeness(World.CHALLENGE, List.of(head.ends(0)))),
                 world.pages()));
     }
@@ -116,7 +116,7 @@ class ExportEndsTest {
         List<End> misdirected = world.ends(0, "another", members.subList(3, 4));
         append(0);
         List<End> inflated = world.ends(0, World.CHALLENGE, members.subList(4, 5));
-        ExportHead made = ExportHead.of(head.grounds(), head.checkpoints(), World.CHALLENGE,
+        ExportHead made = ExportHead.of(head.evidence(), head.checkpoints(), World.CHALLENGE,
                 List.of(Stream.of(honest, misdirected, inflated).flatMap(List::stream).toList(), head.ends(1)));
         assertEquals(honest, made.ends(0));
         made.verify(world.root);
@@ -132,7 +132,7 @@ class ExportEndsTest {
 
     @Test
     void anExportWithoutEndsVerifiesAndAnswersNoChallenge() throws Exception {
-        ExportHead bare = new ExportHead(early.grounds(), early.checkpoints(), null);
+        ExportHead bare = new ExportHead(early.evidence(), early.checkpoints(), null);
         verifiers.assertHolds(Retirements.NONE, World.file(bare, earlyPages));
         assertThrows(ProofException.class, () -> bare.requireChallenge(World.CHALLENGE));
         assertThrows(ProofException.class, () -> head.requireChallenge("another"));

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;
 import java.io.ByteArrayInputStream;
@@ -32,15 +32,16 @@ class ExportTest {
         for (int shard : World.BOTH.shards()) {
             for (int version = 1; version <= 3; version++) {
                 world.appendNeighbour(shard);
-                world.add(shard, batch(version, "120"));
+                world.add(shard, eventBatch(version, "120"));
             }
         }
         head = world.head();
         pages = world.pages();
     }
 
-    private Batch batch(int version, String amount) {
-        return world.batch(world.acme, "acme", "account", version, Event.json("inv-" + version, "Invoiced", amount));
+    private EventBatch eventBatch(int version, String amount) {
+        return world.eventBatch(world.acme, "acme", "account", version,
+                Event.json("inv-" + version, "Invoiced", amount));
     }
 
     private Entry entry(int shard, int index) {
@@ -78,16 +79,17 @@ class ExportTest {
 
     @Test
     void namesAnAlteredEntry() throws IOException {
-        pages.set(9, World.page(new Entry(world.cluster, 1, 1, 4, entry(1, 3).hash(), batch(2, "999")), world.acme));
+        pages.set(9,
+                World.page(new Entry(world.cluster, 1, 1, 4, entry(1, 3).hash(), eventBatch(2, "999")), world.acme));
         assertRefused("shard 1, entry 4: altered");
     }
 
     @Test
     void refusesARewrittenChain() throws IOException {
         world.logs.get(0).subList(3, 6).clear();
-        world.add(0, batch(2, "999"));
+        world.add(0, eventBatch(2, "999"));
         world.appendNeighbour(0);
-        world.add(0, batch(3, "120"));
+        world.add(0, eventBatch(3, "120"));
         assertRefused("shard 0, entry 6: altered, or the end of a rewritten chain", World.file(head, world.pages()));
     }
 
@@ -130,13 +132,13 @@ class ExportTest {
     @Test
     void refusesAnExportThatLeavesOutAShard() throws IOException {
         assertRefused("it covers shards [0]",
-                World.file(new ExportHead(head.grounds(), head.checkpoints().subList(0, 1), head.completeness()),
+                World.file(new ExportHead(head.evidence(), head.checkpoints().subList(0, 1), head.completeness()),
                         pages.subList(0, 6)));
     }
 
     @Test
     void refusesAnythingAfterTheCheckpoint() throws IOException {
-        pages.add(World.page(world.add(1, batch(4, "1")), world.acme));
+        pages.add(World.page(world.add(1, eventBatch(4, "1")), world.acme));
         assertRefused("there is more after");
     }
 
@@ -162,8 +164,10 @@ class ExportTest {
     @Test
     void aPageEndsOnceItIsFull() {
         List<Entry> large = IntStream.range(0, 5).mapToObj(i -> world.add(0,
-                world.batch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[400_000])))).toList();
+                world.eventBatch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[400_000]))))
+                .toList();
         assertEquals(3,
-                new ExportPage(world.cluster, ExportPage.encode(_ -> new Run(large, null), world.acme, 8, 11)).count());
+                new ExportPage(world.cluster, ExportPage.encode(_ -> new SealedBatch(large, null), world.acme, 8, 11))
+                        .count());
     }
 }

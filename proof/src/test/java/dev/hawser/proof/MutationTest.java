@@ -36,10 +36,11 @@ class MutationTest {
         known = world.removing(List.of(9));
         for (int shard : World.BOTH.shards()) {
             world.appendNeighbour(shard);
-            world.add(shard, world.batch(world.acme, "acme", "konto-ü", 1, Event.binary("b", "", new byte[]{-1, 0})));
+            world.add(shard,
+                    world.eventBatch(world.acme, "acme", "konto-ü", 1, Event.binary("b", "", new byte[]{-1, 0})));
         }
         Entry entry = world.append("account", 1, Event.json("a", "Invoiced", "\"Łódź\""), Event.json("c", "", "1"));
-        receipt = ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry), world.grounds()));
+        receipt = ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry), world.evidence()));
     }
 
     /** Flips a bit, drops or adds a byte, or cuts the rest off, somewhere in a range. */

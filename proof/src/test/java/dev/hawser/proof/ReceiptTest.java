@@ -10,14 +10,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
-import dev.hawser.directory.Handovers;
+import dev.hawser.directory.MembershipProofs;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.peer.message.Delta;
-import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
@@ -37,7 +37,7 @@ class ReceiptTest {
     private final List<Integer> members = world.genesis.voters(entry.shard());
 
     private Receipt receipt() {
-        return Receipt.of(entry, 6, world.checkpoint(entry), world.grounds());
+        return Receipt.of(entry, 6, world.checkpoint(entry), world.evidence());
     }
 
     private String refusal(byte[] json) {
@@ -53,10 +53,10 @@ class ReceiptTest {
     void provesEachEventOfAnAppend() {
         for (int version = 5; version <= 7; version++) {
             Receipt receipt = ReceiptJson
-                    .decode(ReceiptJson.encode(Receipt.of(entry, version, world.checkpoint(entry), world.grounds())));
+                    .decode(ReceiptJson.encode(Receipt.of(entry, version, world.checkpoint(entry), world.evidence())));
             receipt.verify(world.root);
             receipt.verify(new TrustRoot.FirstAuthority(world.genesis.authority().key()));
-            assertEquals(((Batch) entry.body()).draft().events().get(version - 5), receipt.event());
+            assertEquals(((EventBatch) entry.body()).unsequenced().events().get(version - 5), receipt.event());
         }
     }
 
@@ -111,15 +111,15 @@ class ReceiptTest {
         Delta first = world.moveDirectory(List.of(4, 5, 6, 7, 8), world.directoryMembers.subList(0, 3));
         world.rotateAuthority();
         Delta second = world.moveDirectory(List.of(9, 10, 11, 12, 13), List.of(6, 7, 8));
-        Handovers seen = new Handovers();
+        MembershipProofs seen = new MembershipProofs();
         seen.addFrom(second);
         assertNull(seen.leadingTo(2));
         seen.addFrom(first);
-        assertEquals(world.handovers, seen.leadingTo(2));
+        assertEquals(world.membershipProofs, seen.leadingTo(2));
 
-        Grounds grounds = world.grounds(List.of(new Attestation.Seats(entry.shard(), 3, List.of(20, 21, 22))),
+        TrustEvidence evidence = world.evidence(List.of(new Attestation.Seats(entry.shard(), 3, List.of(20, 21, 22))),
                 List.of(9, 11, 13));
-        Receipt receipt = Receipt.of(entry, 6, world.checkpoint(entry, 3, List.of(20, 22)), grounds);
+        Receipt receipt = Receipt.of(entry, 6, world.checkpoint(entry, 3, List.of(20, 22)), evidence);
         ReceiptJson.decode(ReceiptJson.encode(receipt)).verify(world.root);
 
         WireWriter proof = new WireWriter();
@@ -139,9 +139,9 @@ class ReceiptTest {
     @Test
     void refusesAnInventedGenesisUnderTheRealAuthority() {
         Genesis invented = Genesis.create(world.genesis.nodes(), 2, world.genesis.authority(), new Id128(1, 1));
-        Grounds real = world.grounds();
+        TrustEvidence real = world.evidence();
         Receipt receipt = Receipt.of(entry, 6, world.checkpoint(entry),
-                new Grounds(invented, List.of(), List.of(), real.attestation(), real.seals()));
+                new TrustEvidence(invented, List.of(), List.of(), real.attestation(), real.seals()));
         assertThrows(ProofException.class,
                 () -> receipt.verify(new TrustRoot.FirstAuthority(world.genesis.authority().key())));
     }
@@ -151,17 +151,17 @@ class ReceiptTest {
         int stranger = IntStream.rangeClosed(1, 8).filter(id -> !members.contains(id)).findFirst().orElseThrow();
         for (int third : List.of(members.get(0), stranger)) {
             assertRefused("signed by only 2", Receipt.of(entry, 6,
-                    world.checkpoint(entry, 0, List.of(members.get(0), members.get(1), third)), world.grounds()));
+                    world.checkpoint(entry, 0, List.of(members.get(0), members.get(1), third)), world.evidence()));
         }
-        assertRefused("nobody attested", Receipt.of(entry, 6, world.checkpoint(entry, 1, members), world.grounds()));
+        assertRefused("nobody attested", Receipt.of(entry, 6, world.checkpoint(entry, 1, members), world.evidence()));
     }
 
     @Test
     void refusesMembersThatTheDirectoryDidNotAttest() {
-        Grounds grounds = world.grounds(List.of(new Attestation.Seats(entry.shard(), 1, List.of(3))),
+        TrustEvidence evidence = world.evidence(List.of(new Attestation.Seats(entry.shard(), 1, List.of(3))),
                 world.directoryMembers.subList(0, 2));
         assertRefused("statement about the tenant is signed by only 2",
-                Receipt.of(entry, 6, world.checkpoint(entry, 1, List.of(3)), grounds));
+                Receipt.of(entry, 6, world.checkpoint(entry, 1, List.of(3)), evidence));
     }
 
     @Test
@@ -173,7 +173,7 @@ class ReceiptTest {
     @Test
     void refusesAnAuthorityThatAppointedItself() {
         SigningKey usurper = SigningKey.generate(world.random);
-        world.successions.add(Enrolment.issue(world.cluster, usurper, 0, KeyRank.of(1, 0), usurper.publicKey()));
+        world.successions.add(KeyCertificate.issue(world.cluster, usurper, 0, KeyRank.of(1, 0), usurper.publicKey()));
         world.authorities.add(usurper);
         assertRefused("authority 1 is not signed", receipt());
     }
@@ -182,6 +182,6 @@ class ReceiptTest {
     void refusesAnEventThatTheWrongShardCommitted() {
         Entry misplaced = world.add(1 - entry.shard(), entry.body());
         assertRefused("another tenant or stream",
-                Receipt.of(misplaced, 6, world.checkpoint(misplaced), world.grounds()));
+                Receipt.of(misplaced, 6, world.checkpoint(misplaced), world.evidence()));
     }
 }

@@ -40,7 +40,7 @@ class RetiredKeysTest {
     /** A receipt that says the shard is on {@code seats}, all of which sign it, as does all of the directory. */
     private byte[] receipt(List<Integer> seats) {
         return ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry, 0, seats),
-                world.grounds(List.of(new Attestation.Seats(entry.shard(), 0, seats)), world.directoryMembers)));
+                world.evidence(List.of(new Attestation.Seats(entry.shard(), 0, seats)), world.directoryMembers)));
     }
 
     private void assertOnlyAnOldRootBelieves(String reason, Retirements current, byte[] file) throws Exception {
@@ -107,7 +107,7 @@ class RetiredKeysTest {
         Retirements current = world.removing(removed);
         verifiers.assertHolds(current, receipt(NEWCOMERS));
 
-        world.handovers.clear();
+        world.membershipProofs.clear();
         world.directoryGeneration = 0;
         world.directoryMembers = founders;
         world.moveDirectory(INVENTED, removed);
@@ -137,7 +137,7 @@ class RetiredKeysTest {
     }
 
     private Delta nextDelta(List<Integer> signers) {
-        Entry order = world.add(Shards.DIRECTORY, world.batch(Id128.ZERO, "", "", 1, Event.json("o", "", "1")));
+        Entry order = world.add(Shards.DIRECTORY, world.eventBatch(Id128.ZERO, "", "", 1, Event.json("o", "", "1")));
         return new Delta(List.of(order), world.checkpoint(order, 0, signers));
     }
 

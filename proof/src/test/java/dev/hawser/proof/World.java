@@ -9,29 +9,29 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
-import dev.hawser.protocol.trust.Handover;
+import dev.hawser.protocol.trust.MembershipProof;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,8 +50,8 @@ final class World {
 
     final SplittableRandom random;
     final List<SigningKey> authorities = new ArrayList<>();
-    final List<Enrolment> successions = new ArrayList<>();
-    final List<Handover> handovers = new ArrayList<>();
+    final List<KeyCertificate> successions = new ArrayList<>();
+    final List<MembershipProof> membershipProofs = new ArrayList<>();
     final Genesis genesis;
     final Hash cluster;
     final TrustRoot root;
@@ -80,7 +80,8 @@ final class World {
     Seal seal(int node, Hash statement) {
         SigningKey key = SigningKey.generate(random);
         long rank = KeyRank.of(authorities.size() - 1, keyEpoch);
-        return new Signer(cluster, Enrolment.issue(cluster, authorities.getLast(), node, rank, key.publicKey()), key)
+        return new Signer(cluster, KeyCertificate.issue(cluster, authorities.getLast(), node, rank, key.publicKey()),
+                key)
                 .seal(List.of(Hash.ZERO, statement, cluster)).get(1);
     }
 
@@ -89,8 +90,8 @@ final class World {
     }
 
     Checkpoint checkpoint(Entry entry, int generation, List<Integer> signers) {
-        Claim claim = new Claim(entry.shard(), entry.position(), generation);
-        return new Checkpoint(claim, seals(signers, claim.digest(cluster)));
+        CheckpointBody body = new CheckpointBody(entry.shard(), entry.position(), generation);
+        return new Checkpoint(body, seals(signers, body.digest(cluster)));
     }
 
     Checkpoint checkpoint(Entry entry) {
@@ -109,59 +110,65 @@ final class World {
     }
 
     Entry append(String stream, long firstVersion, Event... events) {
-        return add(BOTH.shardOf(stream), batch(acme, "acme", stream, firstVersion, events));
+        return add(BOTH.shardOf(stream), eventBatch(acme, "acme", stream, firstVersion, events));
     }
 
     Entry appendNeighbour(int shard) {
         return add(shard,
-                batch(neighbour, "globex", "globex-stream", 1, Event.json("globex-id", "T", "\"globex-data\"")));
+                eventBatch(neighbour, "globex", "globex-stream", 1, Event.json("globex-id", "T", "\"globex-data\"")));
     }
 
-    Batch batch(Id128 id, String tenant, String stream, long firstVersion, Event... events) {
-        return new Batch(firstVersion, 1_700_000_000_000L,
-                new Draft(id, tenant, stream, Id128.random(random), List.of(events)));
+    EventBatch eventBatch(Id128 id, String tenant, String stream, long firstVersion, Event... events) {
+        return new EventBatch(firstVersion, 1_700_000_000_000L,
+                new UnsequencedAppend(id, tenant, stream, Id128.random(random), List.of(events)));
     }
 
-    Control control(int shard, Roster roster, int leader, List<Integer> voters) {
-        Ballot ballot = new Ballot(shard, 1, true, leader, 7, Position.origin(cluster, shard), new Electorate(0, 0));
-        Voice voice = new Voice(7, Standing.SURE);
-        return new Control(roster, 0, new TermProof(ballot,
-                seals(voters, ballot.digest(cluster, voice)).stream().map(seal -> new Vote(voice, seal)).toList()));
+    ControlEntry controlEntry(int shard, Configuration configuration, int leader, List<Integer> voters) {
+        Ballot ballot = new Ballot(shard, 1, false, leader, 7, Position.origin(cluster, shard), new Electorate(0, 0));
+        Incarnation incarnation = new Incarnation(7, RecoveryStatus.RECOVERED);
+        return new ControlEntry(configuration, 0, new ElectionCertificate(ballot,
+                seals(voters, ballot.digest(cluster, incarnation)).stream().map(seal -> new Vote(incarnation, seal))
+                        .toList()));
     }
 
     void rotateAuthority() {
         SigningKey next = SigningKey.generate(random);
-        successions.add(Enrolment.issue(cluster, authorities.getLast(), 0, KeyRank.of(authorities.size(), 0),
+        successions.add(KeyCertificate.issue(cluster, authorities.getLast(), 0, KeyRank.of(authorities.size(), 0),
                 next.publicKey()));
         authorities.add(next);
     }
 
     /** Moves the directory, with a checkpoint by {@code signers}, and returns the delta that shows it. */
     Delta moveDirectory(List<Integer> to, List<Integer> signers) {
-        Roster roster = new Roster(directoryGeneration, directoryMembers, directoryGeneration + 1, to, false,
-                Roster.nodesOf(directoryMembers, to).stream().map(node -> new Roster.Member(node, 0, 0)).toList());
-        Entry learners = add(Shards.DIRECTORY, control(Shards.DIRECTORY, roster, 1, directoryMembers));
-        Entry order = add(Shards.DIRECTORY, batch(Id128.ZERO, "", "", 1, Event.json("o", "", "\"create globex\"")));
+        Configuration configuration = new Configuration(directoryGeneration, directoryMembers, directoryGeneration + 1,
+                to, false,
+                Configuration.nodesOf(directoryMembers, to).stream().map(node -> new Configuration.Member(node, 0, 0))
+                        .toList());
+        Entry learners = add(Shards.DIRECTORY, controlEntry(Shards.DIRECTORY, configuration, 1, directoryMembers));
+        Entry order = add(Shards.DIRECTORY,
+                eventBatch(Id128.ZERO, "", "", 1, Event.json("o", "", "\"create globex\"")));
         Delta delta = new Delta(List.of(learners, order), checkpoint(order, directoryGeneration, signers));
-        handovers.add(new Handover(learners.header(), (Control) learners.body(), List.of(order.header()),
-                delta.checkpoint()));
+        membershipProofs
+                .add(new MembershipProof(learners.header(), (ControlEntry) learners.body(), List.of(order.header()),
+                        delta.checkpoint()));
         directoryGeneration++;
         directoryMembers = to;
         return delta;
     }
 
-    Grounds grounds(List<Attestation.Seats> seats, List<Integer> signers) {
+    TrustEvidence evidence(List<Attestation.Seats> seats, List<Integer> signers) {
         Attestation attestation = new Attestation("acme", acme, BOTH, seats);
-        return new Grounds(genesis, successions, handovers, attestation, seals(signers, attestation.digest(cluster)));
+        return new TrustEvidence(genesis, successions, membershipProofs, attestation,
+                seals(signers, attestation.digest(cluster)));
     }
 
-    Grounds grounds() {
-        return grounds(BOTH.shards().stream().map(shard -> new Attestation.Seats(shard, 0, genesis.voters(shard)))
+    TrustEvidence evidence() {
+        return evidence(BOTH.shards().stream().map(shard -> new Attestation.Seats(shard, 0, genesis.voters(shard)))
                 .toList(), directoryMembers.subList(0, 3));
     }
 
     ExportHead head() {
-        return new ExportHead(grounds(),
+        return new ExportHead(evidence(),
                 BOTH.shards().stream().map(shard -> checkpoint(logs.get(shard).getLast())).toList(),
                 new ExportHead.Completeness(CHALLENGE, BOTH.shards().stream()
                         .map(shard -> ends(shard, CHALLENGE, genesis.voters(shard).subList(0, 3))).toList()));
@@ -176,7 +183,8 @@ final class World {
     /** What a root made now would know, if the older authorities and these keys were retired. */
     Retirements retirements(Map<Integer, Long> keyFloors) {
         Map<Integer, List<Integer>> members = new HashMap<>(Map.of(0, genesis.voters(Shards.DIRECTORY)));
-        handovers.forEach(each -> members.put(each.control().roster().target(), each.control().roster().incoming()));
+        membershipProofs.forEach(each -> members.put(each.controlEntry().configuration().target(),
+                each.controlEntry().configuration().incoming()));
         int newest = authorities.size() - 1;
         return new Retirements(100, newest, keyFloors,
                 Map.of(newest, authorities.getLast().publicKey().bits().toString()), members, directoryGeneration);
@@ -188,7 +196,7 @@ final class World {
 
     /** The page that holds one entry, as {@code viewer} is shown it. */
     static byte[] page(Entry entry, Id128 viewer) {
-        return ExportPage.encode(_ -> new Run(List.of(entry), null), viewer, entry.index(), entry.index());
+        return ExportPage.encode(_ -> new SealedBatch(List.of(entry), null), viewer, entry.index(), entry.index());
     }
 
     List<byte[]> pages() {

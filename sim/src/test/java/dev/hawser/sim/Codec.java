@@ -10,8 +10,8 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -26,9 +26,9 @@ public record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> wri
         return List.of(of(Frame.class, Frame::write, Frame::read),
                 of(Request.class, Request::write, Request::read),
                 of(Reply.class, Reply::write, Reply::read),
-                of(Run.class, Run::write, in -> Run.read(cluster, in)),
+                of(SealedBatch.class, SealedBatch::write, in -> SealedBatch.read(cluster, in)),
                 of(Delta.class, Delta::write, in -> Delta.read(cluster, in)),
-                of(Promise.class, Promise::write, Promise::read),
+                of(HardState.class, HardState::write, HardState::read),
                 of(Topology.class, Topology::write, Topology::read),
                 of(Change.class, Change::write, Change::read),
                 of(Outcome.class, Outcome::write, Outcome::read));

@@ -22,7 +22,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.hostile.Lies;
 import dev.hawser.sim.world.Dice;
@@ -161,9 +161,9 @@ class CodecTest {
         Directory fresh = new Directory(SAMPLES.world.keys.genesis());
         int wanted = 0;
         for (Delta delta : SAMPLES.of(Delta.class)) {
-            if (delta.entries().getLast().body() instanceof Batch batch
+            if (delta.entries().getLast().body() instanceof EventBatch eventBatch
                     && delta.entries().getLast().index() > fresh.version()) {
-                byte[] record = batch.draft().events().getFirst().data();
+                byte[] record = eventBatch.unsequenced().events().getFirst().data();
                 wanted += fresh.wantsReport(record) ? 1 : 0;
                 for (int round = 0; round < 200; round++) {
                     byte[] garbled = lies.garble(record);
@@ -176,11 +176,11 @@ class CodecTest {
     }
 
     @Test
-    void aGarbledPulseIsCountedOrHarmless() {
+    void aGarbledHeartbeatIsCountedOrHarmless() {
         Engine engine = new Samples().world.machine(2).boot().engine();
-        byte[] pulse = engine.liveness().pulse(1);
+        byte[] heartbeat = engine.failureDetector().heartbeat(1);
         for (int round = 0; round < ROUNDS; round++) {
-            engine.liveness().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(pulse)));
+            engine.failureDetector().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(heartbeat)));
             engine.step();
         }
         long malformed = engine.counters().rejections().total(Rejection.MALFORMED);

@@ -14,7 +14,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
@@ -43,17 +43,17 @@ public final class Samples {
                     values.addAll(deltas.deltas());
                     deltas.deltas().forEach(delta -> values
                             .add(new Frame(world.cluster(),
-                                    List.of(new Message.Proven(DIRECTORY, delta.checkpoint())))));
+                                    List.of(new Message.CheckpointMessage(DIRECTORY, delta.checkpoint())))));
                 }
             }
 
             @Override
-            public void storing(Boot boot, Run run) {
-                values.add(run);
-                values.add(boot.engine().replica(run.shard()).promise());
+            public void storing(Boot boot, SealedBatch batch) {
+                values.add(batch);
+                values.add(boot.engine().replica(batch.shard()).hardState());
                 values.add(new Frame(world.cluster(),
-                        List.of(new Message.Fetch(run.shard(), run.first().index()),
-                                new Message.Copy(run.shard(), run))));
+                        List.of(new Message.RepairRequest(batch.shard(), batch.first().index()),
+                                new Message.RepairResponse(batch.shard(), batch))));
             }
 
             @Override

@@ -3,9 +3,9 @@ package dev.hawser.storage;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +40,9 @@ public interface Store extends AutoCloseable {
     Map<Integer, SavedReplica> takeRecovered();
 
     /** Adds a run, first dropping the shard's entries from its first index on. Those are never committed ones. */
-    void append(Run run);
+    void append(SealedBatch batch);
 
-    void save(int shard, Promise promise);
+    void save(int shard, HardState hardState);
 
     /**
      * Indexes the shard's entries through {@code index}, the end of a run. It may precede their sync. It is recorded
@@ -54,10 +54,10 @@ public interface Store extends AutoCloseable {
     void drop(int shard);
 
     /** Replaces a damaged copy of committed entries. Returns false unless the run's hashes are those indexed. */
-    boolean repair(Run run);
+    boolean repair(SealedBatch batch);
 
     /** Keeps a record that belongs to no shard, for ever. Notes count from 0. */
-    void addNote(byte[] note);
+    void addDirectoryRecord(byte[] directoryRecord);
 
     /** Starts making all writes so far durable, and returns the ticket that {@link #synced()} will then reach. */
     long flush();
@@ -105,13 +105,13 @@ public interface Store extends AutoCloseable {
 
     /** Reads the run that holds an entry, as {@link #entry} does. */
     @Nullable
-    Run run(int shard, long index);
+    SealedBatch run(int shard, long index);
 
     /** How many notes there are. If one was found damaged at start, it and all later ones are gone. */
-    int noteCount();
+    int directoryRecordCount();
 
     /** Reads a note, or returns null if it has been damaged since. May wait for the disk. */
-    byte @Nullable [] note(int number);
+    byte @Nullable [] directoryRecord(int number);
 
     @Override
     void close();

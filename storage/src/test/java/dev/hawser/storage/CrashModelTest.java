@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.recovery.FolderScan;
 import java.io.IOException;
@@ -64,7 +64,7 @@ class CrashModelTest {
             disk.powerLoss();
         }
         if (work.random.nextInt(4) == 0) {
-            disk.delete(Snapshot.FILE);
+            disk.delete(Manifest.FILE);
         }
         if (work.random.nextInt(3) == 0) {
             disk.killAfter(work.random.nextInt(40));
@@ -112,14 +112,14 @@ class CrashModelTest {
         FolderScan scan = FolderScan.of(work.node.disk.mount());
         Map<Integer, List<String>> scanned = new TreeMap<>();
         Map<Integer, List<String>> expected = new TreeMap<>();
-        scan.forEachRun((run, committed) -> scanned.computeIfAbsent(run.shard(), _ -> new ArrayList<>())
-                .add(run.last().position() + " " + committed));
-        work.model.shards().forEach((number, shard) -> shard.runs()
-                .forEach(run -> expected.computeIfAbsent(number, _ -> new ArrayList<>())
-                        .add(run.last().position() + " " + (run.last().index() <= shard.committed()))));
+        scan.forEachBatch((batch, committed) -> scanned.computeIfAbsent(batch.shard(), _ -> new ArrayList<>())
+                .add(batch.last().position() + " " + committed));
+        work.model.shards().forEach((number, shard) -> shard.batches()
+                .forEach(batch -> expected.computeIfAbsent(number, _ -> new ArrayList<>())
+                        .add(batch.last().position() + " " + (batch.last().index() <= shard.committed()))));
         assertEquals(expected, scanned);
         assertEquals(List.copyOf(work.model.shards().keySet()), scan.shards());
-        assertEquals(work.model.notes().size(), scan.notes().size());
+        assertEquals(work.model.directoryRecords().size(), scan.directoryRecords().size());
         assertEquals(List.of(), scan.damage());
 
         work.node.start();

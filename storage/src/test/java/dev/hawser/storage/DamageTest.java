@@ -9,11 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.recovery.FolderScan;
@@ -32,17 +32,17 @@ import org.junit.jupiter.api.Test;
 
 /** Shard 0 has 200 committed entries over many segments and snapshots. Shard 1 has only a promise. */
 class DamageTest {
-    private static final Promise VOTED = Runs.promise(0, 3, 2);
+    private static final HardState VOTED = Batches.hardState(0, 3, 2);
 
-    private final Runs runs = new Runs(1);
-    private final List<Run> log = new ArrayList<>();
+    private final Batches batches = new Batches(1);
+    private final List<SealedBatch> log = new ArrayList<>();
     private SteppedStore node;
 
     @BeforeEach
     void fill() throws IOException {
         node = new SteppedStore(1);
         node.store.save(0, VOTED);
-        node.store.save(1, Promise.FOUNDING);
+        node.store.save(1, HardState.FOUNDING);
         for (int i = 0; i < 200; i++) {
             append(300);
             node.store.commit(0, log.size());
@@ -51,11 +51,11 @@ class DamageTest {
     }
 
     private void append(int bytes) {
-        log.add(runs.next(0, log.isEmpty() ? Runs.origin(0) : log.getLast().last().position(), bytes));
+        log.add(batches.next(0, log.isEmpty() ? Batches.origin(0) : log.getLast().last().position(), bytes));
         node.store.append(log.getLast());
     }
 
-    private Run run(int index) {
+    private SealedBatch batch(int index) {
         return log.get(index - 1);
     }
 
@@ -64,36 +64,37 @@ class DamageTest {
     }
 
     private void assertBlank() {
-        assertTrue(node.recovered.values().stream().allMatch(saved -> saved.promise().blank()));
+        assertTrue(node.recovered.values().stream().allMatch(saved -> saved.hardState().blank()));
         for (int index = 1; node.recovered.containsKey(0) && index <= lastIndex(); index++) {
-            assertEquals(run(index).last().position(), node.store.entry(0, index).position());
+            assertEquals(batch(index).last().position(), node.store.entry(0, index).position());
         }
     }
 
     private void assertIntact() {
-        assertEquals(VOTED, node.recovered.get(0).promise());
+        assertEquals(VOTED, node.recovered.get(0).hardState());
         assertEquals(log.size(), lastIndex());
         for (int index = 1; index <= log.size(); index++) {
-            assertArrayEquals(Runs.bytes(run(index)), Runs.bytes(node.store.run(0, index)));
+            assertArrayEquals(Batches.bytes(batch(index)), Batches.bytes(node.store.run(0, index)));
         }
     }
 
     @Test
     void aTornWriteDropsAllEntriesUnderTheSealAndIsNotDamage() throws IOException {
-        Run torn = Runs.of(0, 1, log.getLast().last().position(),
-                List.of(runs.batch("t", 1, 1, 900), runs.batch("t", 2, 1, 900), runs.batch("t", 3, 1, 900)));
+        SealedBatch torn = Batches.of(0, 1, log.getLast().last().position(),
+                List.of(batches.eventBatch("t", 1, 1, 900), batches.eventBatch("t", 2, 1, 900),
+                        batches.eventBatch("t", 3, 1, 900)));
         SimulatedDisk before = node.disk.copy();
         Set<Long> outcomes = new TreeSet<>();
         for (int attempt = 0; attempt < 40; attempt++) {
             node.disk.restore(before);
             node.start();
-            node.store.save(1, Promise.FOUNDING); // Opens a segment, so that the next write is the run alone.
+            node.store.save(1, HardState.FOUNDING); // Opens a segment, so that the next write is the run alone.
             node.settle();
             node.store.append(torn);
             node.store.flush();
             SteppedStore.step(node.writer);
             node.losePowerAndStart();
-            assertEquals(VOTED, node.recovered.get(0).promise());
+            assertEquals(VOTED, node.recovered.get(0).hardState());
             outcomes.add(lastIndex());
         }
         assertEquals(Set.of(200L, 203L), outcomes);
@@ -103,17 +104,17 @@ class DamageTest {
     void aFlippedBitInTheVeryLastWriteIsDamage() throws IOException {
         append(300);
         node.settle();
-        node.damage(run(201));
+        node.damage(batch(201));
         node.losePowerAndStart();
         assertBlank();
         assertEquals(200, lastIndex());
-        assertEquals(VOTED.withBlank(true), node.recovered.get(0).promise());
+        assertEquals(VOTED.withBlank(true), node.recovered.get(0).hardState());
     }
 
     @Test
-    void blankLastsUntilThePromiseIsSavedAgainAndOldDamageIsNotCountedTwice() throws IOException {
-        node.damage(run(50));
-        node.disk.delete(Snapshot.FILE);
+    void blankLastsUntilTheHardStateIsSavedAgainAndOldDamageIsNotCountedTwice() throws IOException {
+        node.damage(batch(50));
+        node.disk.delete(Manifest.FILE);
         for (int start = 0; start < 3; start++) {
             node.losePowerAndStart();
             assertBlank();
@@ -125,15 +126,15 @@ class DamageTest {
         node.settle();
         node.losePowerAndStart();
         assertIntact();
-        assertTrue(node.recovered.get(1).promise().blank());
+        assertTrue(node.recovered.get(1).hardState().blank());
 
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertIntact();
         assertTrue(FolderScan.of(node.disk.copy().mount()).damage().getFirst().known());
 
-        node.damage(run(20));
-        node.disk.delete(Snapshot.FILE);
+        node.damage(batch(20));
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertBlank();
         assertEquals(19, lastIndex());
@@ -143,7 +144,7 @@ class DamageTest {
     void aRecordSalvagedFromBehindADamagedGroupHeaderIsMissedWhenItIsLostLater() throws IOException {
         String segment = node.files("log-").get(3);
         node.disk.flipBit(segment, Disk.SECTOR_BYTES, 0);
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertBlank();
         assertEquals(200, lastIndex());
@@ -151,7 +152,7 @@ class DamageTest {
         node.settle();
 
         node.disk.flipBit(segment, Disk.SECTOR_BYTES + 200, 0);
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertBlank();
     }
@@ -185,7 +186,7 @@ class DamageTest {
 
     @Test
     void oldDamageIsFoundByAReadAndByTheScrubAndARepairLasts() throws IOException {
-        node.damage(run(50));
+        node.damage(batch(50));
         node.losePowerAndStart();
         assertEquals(50, assertThrows(DamagedException.class, () -> node.store.entry(0, 50)).index());
         assertThrows(DamagedException.class, () -> node.store.run(0, 50));
@@ -195,28 +196,28 @@ class DamageTest {
         assertEquals(50, node.store.pollDamage().index());
         assertNull(node.store.pollDamage());
 
-        assertFalse(node.store.repair(runs.next(0, run(49).last().position(), 300)));
-        assertTrue(node.store.repair(run(50)));
+        assertFalse(node.store.repair(batches.next(0, batch(49).last().position(), 300)));
+        assertTrue(node.store.repair(batch(50)));
         assertNotNull(node.store.entry(0, 50));
         node.tick(40);
         assertNull(node.store.pollDamage());
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertIntact();
         assertEquals(List.of(), FolderScan.of(node.disk.mount()).damage());
     }
 
     @Test
-    void runsThatShareASealAreEachRepairedWhenItAndTheirHeadersAreDamaged() throws IOException {
-        Seal seal = run(1).seal();
+    void batchesThatShareASealAreEachRepairedWhenItAndTheirHeadersAreDamaged() throws IOException {
+        Seal seal = batch(1).seal();
         for (int i = 0; i < 4; i++) {
-            log.add(new Run(runs.next(0, log.getLast().last().position(), 300).entries(), seal));
+            log.add(new SealedBatch(batches.next(0, log.getLast().last().position(), 300).entries(), seal));
             node.store.append(log.getLast());
         }
         node.settle();
         String segment = node.files("log-").getLast();
         String stored = new String(node.disk.contents(segment), StandardCharsets.ISO_8859_1);
-        int payloadAt = stored.indexOf(new String(SteppedStore.payload(run(201)), StandardCharsets.ISO_8859_1));
+        int payloadAt = stored.indexOf(new String(SteppedStore.payload(batch(201)), StandardCharsets.ISO_8859_1));
         String signature = new String(seal.signature(), StandardCharsets.ISO_8859_1);
         int signatureAt = stored.indexOf(signature, payloadAt);
         assertEquals(signatureAt, stored.lastIndexOf(signature), "the signature is stored once");
@@ -233,10 +234,10 @@ class DamageTest {
         for (int index = 201; index <= 204; index++) {
             int damaged = index;
             assertThrows(DamagedException.class, () -> node.store.run(0, damaged));
-            assertTrue(node.store.repair(run(index)));
+            assertTrue(node.store.repair(batch(index)));
         }
         node.settle();
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertIntact();
     }
@@ -246,7 +247,7 @@ class DamageTest {
         node.disk.delete(node.files("index-").getFirst());
         node.losePowerAndStart();
         assertIntact();
-        assertEquals(new Store.Head(199, 199), node.store.head(0, Runs.streamKey("s")));
+        assertEquals(new Store.Head(199, 199), node.store.head(0, Batches.streamKey("s")));
     }
 
     @Test
@@ -281,11 +282,12 @@ class DamageTest {
     }
 
     private void assertIndexed() {
-        for (Run run : log) {
-            Entry entry = run.first();
+        for (SealedBatch batch : log) {
+            Entry entry = batch.first();
             assertEquals(entry.position(), node.store.slot(0, entry.index()).position());
-            assertEquals(entry.index(), node.store.findVersion(0, Runs.streamKey("s"), entry.index()));
-            assertEquals(entry.index(), node.store.findEvent(0, ((Batch) entry.body()).draft().eventKeys().getFirst()));
+            assertEquals(entry.index(), node.store.findVersion(0, Batches.streamKey("s"), entry.index()));
+            assertEquals(entry.index(),
+                    node.store.findEvent(0, ((EventBatch) entry.body()).unsequenced().eventKeys().getFirst()));
         }
     }
 
@@ -300,7 +302,7 @@ class DamageTest {
         assertEquals(Store.Health.FAILED, node.store.health());
         assertTrue(node.store.needsReopening(), node.store.trouble());
         node.settle();
-        assertEquals(List.of(), node.files(Snapshot.FILE));
+        assertEquals(List.of(), node.files(Manifest.FILE));
         node.losePowerAndStart();
         assertIntact();
     }
@@ -308,34 +310,35 @@ class DamageTest {
     @Test
     void aDamagedNoteTakesTheLaterOnesWithIt() throws IOException {
         for (String text : List.of("first note", "second note", "third note")) {
-            node.store.addNote(text.getBytes(StandardCharsets.UTF_8));
+            node.store.addDirectoryRecord(text.getBytes(StandardCharsets.UTF_8));
         }
         node.settle();
         String segment = node.files("log-").getLast();
         node.disk.flipBit(segment,
                 SteppedStore.indexOf(node.disk.contents(segment), "second".getBytes(StandardCharsets.UTF_8)), 0);
         node.losePowerAndStart();
-        assertEquals(1, node.store.noteCount());
+        assertEquals(1, node.store.directoryRecordCount());
 
-        node.store.addNote(new byte[]{2});
+        node.store.addDirectoryRecord(new byte[]{2});
         node.settle();
         node.losePowerAndStart();
-        assertEquals(2, node.store.noteCount());
-        assertArrayEquals(new byte[]{2}, node.store.note(1));
+        assertEquals(2, node.store.directoryRecordCount());
+        assertArrayEquals(new byte[]{2}, node.store.directoryRecord(1));
     }
 
     @Test
-    void aCommitMarkNeverCommitsTheRunThatALostOneReplaced() throws IOException {
+    void aCommitMarkNeverCommitsTheBatchThatALostOneReplaced() throws IOException {
         append(300);
         node.settle();
-        Run replacement = Runs.of(0, 2, run(200).last().position(), List.of(runs.batch("s", 201, 1, 300)));
+        SealedBatch replacement = Batches.of(0, 2, batch(200).last().position(),
+                List.of(batches.eventBatch("s", 201, 1, 300)));
         node.store.append(replacement);
         node.store.commit(0, 201);
-        node.store.append(runs.next(0, replacement.last().position(), 300));
+        node.store.append(batches.next(0, replacement.last().position(), 300));
         node.store.commit(0, 202);
         node.store.close();
         node.damage(replacement);
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.start();
         assertBlank();
         assertEquals(200, node.recovered.get(0).committed().index());

@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DiskTroubleTest {
-    private final Runs runs = new Runs(1);
+    private final Batches batches = new Batches(1);
     private final Map<Integer, Position> last = new HashMap<>();
     private SteppedStore node;
 
@@ -33,9 +33,9 @@ class DiskTroubleTest {
     }
 
     private void append(int shard) {
-        Run run = runs.next(shard, last.getOrDefault(shard, Runs.origin(shard)), 600);
-        node.store.append(run);
-        last.put(shard, run.last().position());
+        SealedBatch batch = batches.next(shard, last.getOrDefault(shard, Batches.origin(shard)), 600);
+        node.store.append(batch);
+        last.put(shard, batch.last().position());
     }
 
     private void appendAndCommit(int shard) {
@@ -58,7 +58,7 @@ class DiskTroubleTest {
         SteppedStore.step(node.writer);
         assertTrue(node.store.synced() < first, "written is not synced");
 
-        node.store.append(Runs.of(0, 2, kept, List.of(runs.batch("s", 2, 1, 10))));
+        node.store.append(Batches.of(0, 2, kept, List.of(batches.eventBatch("s", 2, 1, 10))));
         long second = node.store.flush();
         SteppedStore.step(node.writer);
         assertTrue(first <= node.store.synced() && node.store.synced() < second);
@@ -75,13 +75,13 @@ class DiskTroubleTest {
         Position second = last.get(0);
         append(0);
         node.store.commit(0, 2);
-        assertEquals(new Store.Head(2, 2), node.store.head(0, Runs.streamKey("s")));
+        assertEquals(new Store.Head(2, 2), node.store.head(0, Batches.streamKey("s")));
         assertEquals(last.get(1), node.store.entry(1, 1).position());
 
-        Run replacement = Runs.of(0, 2, second, List.of(runs.batch("s", 3, 2, 10)));
+        SealedBatch replacement = Batches.of(0, 2, second, List.of(batches.eventBatch("s", 3, 2, 10)));
         node.store.append(replacement);
         node.store.commit(0, 3);
-        assertEquals(new Store.Head(4, 3), node.store.head(0, Runs.streamKey("s")));
+        assertEquals(new Store.Head(4, 3), node.store.head(0, Batches.streamKey("s")));
         assertEquals(replacement.last().position(), node.store.slot(0, 3).position());
     }
 
@@ -90,7 +90,7 @@ class DiskTroubleTest {
         appendAndCommit(0);
         long before = node.store.synced();
         node.disk.failNextSync();
-        node.store.save(0, Runs.promise(0, 2, 1));
+        node.store.save(0, Batches.hardState(0, 2, 1));
         node.tick(3);
         assertEquals(before, node.store.synced());
         assertEquals(Store.Health.FAILED, node.store.health());
@@ -106,7 +106,7 @@ class DiskTroubleTest {
         }
         assertEquals(Store.Health.FULL, node.store.health());
         assertTrue(node.store.trouble().contains("is full"), node.store.trouble());
-        node.store.save(0, Runs.promise(0, 2, 1));
+        node.store.save(0, Batches.hardState(0, 2, 1));
         assertTrue(isDurable(node.store.flush()));
 
         node.disk.setCapacity(Long.MAX_VALUE);
@@ -119,7 +119,7 @@ class DiskTroubleTest {
         appendAndCommit(0);
         node.disk.setCapacity(node.disk.usedBytes());
         node.start();
-        node.store.save(0, Runs.promise(0, 2, 1));
+        node.store.save(0, Batches.hardState(0, 2, 1));
         assertTrue(isDurable(node.store.flush()));
         assertEquals(Store.Health.FULL, node.store.health());
     }
@@ -127,8 +127,8 @@ class DiskTroubleTest {
     @Test
     void theBallastCannotBeCompressedAway() throws IOException {
         byte[] ballast = node.disk.contents("reserve");
-        byte[] packed = new DeflaterInputStream(new ByteArrayInputStream(ballast)).readAllBytes();
-        assertTrue(packed.length >= ballast.length, packed.length + " of " + ballast.length);
+        byte[] compacted = new DeflaterInputStream(new ByteArrayInputStream(ballast)).readAllBytes();
+        assertTrue(compacted.length >= ballast.length, compacted.length + " of " + ballast.length);
     }
 
     @Test
@@ -136,7 +136,7 @@ class DiskTroubleTest {
         appendAndCommit(0);
         for (int term = 2; term <= 6; term++) {
             node.disk.setCapacity(node.disk.usedBytes());
-            node.store.save(0, Runs.promise(0, term, 1));
+            node.store.save(0, Batches.hardState(0, term, 1));
             assertTrue(isDurable(node.store.flush()), "the vote of term " + term);
         }
     }
@@ -144,12 +144,12 @@ class DiskTroubleTest {
     @Test
     void aStoreRebuildsItsIndexOnAFullDiskAndWritesAgainWhenSpaceReturns() throws IOException {
         IntStream.range(0, 100).forEach(_ -> appendAndCommit(0));
-        node.disk.delete(Snapshot.FILE);
+        node.disk.delete(Manifest.FILE);
         node.disk.setCapacity(0);
         node.losePowerAndStart();
         assertEquals(Store.Health.FULL, node.store.health());
         assertNotNull(node.store.entry(0, 1));
-        node.store.save(0, Runs.promise(0, 2, 1));
+        node.store.save(0, Batches.hardState(0, 2, 1));
         long ticket = node.store.flush();
         node.tick(2);
         assertTrue(node.store.synced() < ticket);
@@ -160,7 +160,7 @@ class DiskTroubleTest {
         assertEquals(Store.Health.OK, node.store.health());
         assertEquals(0, node.store.backlogBytes());
         node.losePowerAndStart();
-        assertEquals(Runs.promise(0, 2, 1), node.recovered.get(0).promise());
+        assertEquals(Batches.hardState(0, 2, 1), node.recovered.get(0).hardState());
     }
 
     @Test
@@ -168,7 +168,7 @@ class DiskTroubleTest {
         for (int i = 0; i < 400; i++) {
             appendAndCommit(i % 8 == 0 ? 0 : 1);
         }
-        node.store.save(0, Promise.FOUNDING);
+        node.store.save(0, HardState.FOUNDING);
         long before = logBytes();
         node.store.drop(1);
         last.remove(1);
@@ -177,31 +177,31 @@ class DiskTroubleTest {
         assertTrue(logBytes() < before / 3, logBytes() + " of " + before);
 
         for (int start = 0; start < 2; start++) {
-            assertEquals(new Store.Head(1, 1), node.store.head(1, Runs.streamKey("s")));
-            assertEquals(0, node.store.findVersion(1, Runs.streamKey("s"), 2));
+            assertEquals(new Store.Head(1, 1), node.store.head(1, Batches.streamKey("s")));
+            assertEquals(0, node.store.findVersion(1, Batches.streamKey("s"), 2));
             assertNull(node.store.slot(1, 2));
             IntStream.rangeClosed(1, 50).forEach(index -> assertEquals(index, node.store.entry(0, index).index()));
-            node.disk.delete(Snapshot.FILE);
+            node.disk.delete(Manifest.FILE);
             node.losePowerAndStart();
-            assertEquals(Promise.FOUNDING, node.recovered.get(0).promise());
+            assertEquals(HardState.FOUNDING, node.recovered.get(0).hardState());
         }
     }
 
     @Test
-    void theScrubNamesTheEntryThatAFlipAnywhereInAPackedSegmentSpoils() throws IOException {
+    void theScrubNamesTheEntryThatAFlipAnywhereInACompactedSegmentSpoils() throws IOException {
         for (int i = 0; i < 80; i++) {
             appendAndCommit(i % 4 == 0 ? 0 : 1);
         }
         node.store.drop(1);
         node.tick(10);
-        String packed = node.files("log-").getFirst();
-        assertTrue(packed.endsWith(".1"), packed);
+        String compacted = node.files("log-").getFirst();
+        assertTrue(compacted.endsWith(".1"), compacted);
         SimulatedDisk before = node.disk.copy();
-        int size = before.contents(packed).length;
+        int size = before.contents(compacted).length;
         for (int offset : List.of(20, 400, size - 5, size - 1)) { // the label, a record, an address, an offset
             node.disk.restore(before);
             node.start();
-            node.disk.flipBit(packed, offset, 2);
+            node.disk.flipBit(compacted, offset, 2);
             node.tick(10);
             DamagedException found = node.store.pollDamage();
             assertThrows(DamagedException.class, () -> {
@@ -212,11 +212,11 @@ class DiskTroubleTest {
     }
 
     @Test
-    void replacedRunsGiveTheirSpaceBack() {
+    void replacedBatchesGiveTheirSpaceBack() {
         IntStream.range(0, 200).forEach(_ -> append(0));
         node.settle();
         long before = logBytes();
-        node.store.append(Runs.control(0, 2, Runs.origin(0)));
+        node.store.append(Batches.control(0, 2, Batches.origin(0)));
         node.tick(10);
         assertTrue(logBytes() < before / 3, logBytes() + " of " + before);
     }

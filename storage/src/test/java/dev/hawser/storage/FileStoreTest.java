@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.FileDisk;
@@ -59,7 +59,7 @@ class FileStoreTest {
     Path folder;
     private final ExecutorService pool = Executors.newFixedThreadPool(2);
     private final Semaphore progress = new Semaphore(0);
-    private final Runs runs = new Runs(1);
+    private final Batches batches = new Batches(1);
 
     @AfterEach
     void stopPool() {
@@ -71,7 +71,7 @@ class FileStoreTest {
     }
 
     private Store open() throws IOException {
-        return open(FileDisk.open(folder), Runs.CLUSTER, 1);
+        return open(FileDisk.open(folder), Batches.CLUSTER, 1);
     }
 
     private void sync(Store store) {
@@ -82,12 +82,12 @@ class FileStoreTest {
     }
 
     private void fill(Store store, int entries) {
-        Position last = Runs.origin(0);
-        store.save(0, Promise.FOUNDING);
+        Position last = Batches.origin(0);
+        store.save(0, HardState.FOUNDING);
         for (int index = 1; index <= entries; index++) {
-            Run run = runs.next(0, last, index % 500 == 0 ? 1 << 20 : 500);
-            last = run.last().position();
-            store.append(run);
+            SealedBatch batch = batches.next(0, last, index % 500 == 0 ? 1 << 20 : 500);
+            last = batch.last().position();
+            store.append(batch);
             store.commit(0, index);
             if (index % 50 == 0) {
                 store.tick();
@@ -103,7 +103,7 @@ class FileStoreTest {
 
     @Test
     void aReaderThatSeesAHeadFindsAllBehindItWhileFilesAreWrittenAndMerged() throws IOException {
-        Id128 stream = Runs.streamKey("s");
+        Id128 stream = Batches.streamKey("s");
         try (Store store = open()) {
             AtomicBoolean writing = new AtomicBoolean(true);
             List<CompletableFuture<Void>> readers = IntStream.range(0, 2).mapToObj(SplittableRandom::new)
@@ -115,8 +115,9 @@ class FileStoreTest {
                             long version = Math.max(0, newest - (random.nextBoolean() ? 0 : random.nextLong(2000)));
                             assertEquals(version, store.findVersion(0, stream, version));
                             if (version > 0) {
-                                Batch batch = (Batch) store.entry(0, version).body();
-                                assertEquals(version, store.findEvent(0, batch.draft().eventKeys().getFirst()));
+                                EventBatch eventBatch = (EventBatch) store.entry(0, version).body();
+                                assertEquals(version,
+                                        store.findEvent(0, eventBatch.unsequenced().eventKeys().getFirst()));
                             }
                         }
                     }, task -> Thread.ofPlatform().start(task))).toList();
@@ -137,10 +138,10 @@ class FileStoreTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1000})
     void indexFilesCutUnderTheirMappingsGiveNoWrongAnswerAndAreRebuilt(int keptBytes) throws IOException {
-        Id128 stream = Runs.streamKey("s");
+        Id128 stream = Batches.streamKey("s");
         try (Store store = open()) {
             fill(store, 400);
-            while (!Files.exists(folder.resolve(Snapshot.FILE))) {
+            while (!Files.exists(folder.resolve(Manifest.FILE))) {
                 Thread.onSpinWait();
             }
         }
@@ -163,13 +164,13 @@ class FileStoreTest {
     @Test
     void writesDoNotWaitForAStalledDisk() throws IOException {
         SimulatedDisk disk = new SimulatedDisk(1);
-        try (Store store = open(disk.mount(), Runs.CLUSTER, 1)) {
+        try (Store store = open(disk.mount(), Batches.CLUSTER, 1)) {
             disk.stallSyncs(true);
-            Position last = Runs.origin(0);
+            Position last = Batches.origin(0);
             for (int index = 1; index <= 500; index++) {
-                Run run = runs.next(0, last, 1000);
-                last = run.last().position();
-                store.append(run);
+                SealedBatch batch = batches.next(0, last, 1000);
+                last = batch.last().position();
+                store.append(batch);
                 store.commit(0, index);
                 store.flush();
             }
@@ -223,8 +224,8 @@ class FileStoreTest {
     @Test
     void anotherNodesOrClustersFolderIsRefusedAndLeftAsItWas() throws IOException {
         open().close();
-        assertRefused("belongs to node 1, and this is node 2", () -> open(FileDisk.open(folder), Runs.CLUSTER, 2));
-        assertRefused("belongs to cluster " + Runs.CLUSTER, () -> open(FileDisk.open(folder), Hash.ZERO, 1));
+        assertRefused("belongs to node 1, and this is node 2", () -> open(FileDisk.open(folder), Batches.CLUSTER, 2));
+        assertRefused("belongs to cluster " + Batches.CLUSTER, () -> open(FileDisk.open(folder), Hash.ZERO, 1));
         open().close();
     }
 
@@ -240,11 +241,11 @@ class FileStoreTest {
     @Test
     void aMissingFolderOpensEmptyAndOtherFilesAreLeftAlone() throws IOException {
         Path data = folder.resolve("new folder/data");
-        try (Store store = open(FileDisk.open(data), Runs.CLUSTER, 1)) {
+        try (Store store = open(FileDisk.open(data), Batches.CLUSTER, 1)) {
             assertEquals(Map.of(), store.takeRecovered());
         }
         Files.writeString(data.resolve("genesis"), "kept");
-        open(FileDisk.open(data), Runs.CLUSTER, 1).close();
+        open(FileDisk.open(data), Batches.CLUSTER, 1).close();
         assertEquals("kept", Files.readString(data.resolve("genesis")));
     }
 
@@ -257,8 +258,8 @@ class FileStoreTest {
         List<Long> indexes = new ArrayList<>();
         try (Disk disk = FileDisk.openForReading(folder)) {
             FolderScan scan = FolderScan.of(disk);
-            assertEquals(Runs.CLUSTER, scan.cluster());
-            scan.forEachRun((run, committed) -> indexes.add(committed ? run.last().index() : -1));
+            assertEquals(Batches.CLUSTER, scan.cluster());
+            scan.forEachBatch((batch, committed) -> indexes.add(committed ? batch.last().index() : -1));
         }
         assertEquals(IntStream.rangeClosed(1, 600).asLongStream().boxed().toList(), indexes);
         assertEquals(before, fingerprint());

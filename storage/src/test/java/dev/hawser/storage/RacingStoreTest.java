@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
@@ -32,18 +32,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class RacingStoreTest {
     private static final int SHARDS = 7;
-    private static final Id128 STREAM = Runs.streamKey("s");
+    private static final Id128 STREAM = Batches.streamKey("s");
 
     /** One shard as its writer knows it. Each entry is one event, so versions are indexes. */
     private static final class Shard {
-        final List<Run> committed = new CopyOnWriteArrayList<>();
-        final List<Run> tail = new ArrayList<>();
+        final List<SealedBatch> committed = new CopyOnWriteArrayList<>();
+        final List<SealedBatch> tail = new ArrayList<>();
         long term = 1;
     }
 
     private final List<Shard> shards = IntStream.range(0, SHARDS).mapToObj(_ -> new Shard()).toList();
     private final Semaphore progress = new Semaphore(0);
-    private final Runs runs = new Runs(1);
+    private final Batches batches = new Batches(1);
     private volatile boolean writing = true;
 
     static LongStream seeds() {
@@ -57,7 +57,7 @@ class RacingStoreTest {
         SimulatedDisk disk = new SimulatedDisk(seed);
         try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
             StoreHost host = new StoreHost(pool, pool, progress::release);
-            try (Store store = LogStore.open(disk.mount(), Runs.CLUSTER, 1, StoreSettings.TINY, host)) {
+            try (Store store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, StoreSettings.TINY, host)) {
                 List<CompletableFuture<Void>> readers = Stream.generate(random::split).limit(3)
                         .map(own -> CompletableFuture
                                 .runAsync(() -> read(store, own), task -> Thread.ofPlatform().start(task)))
@@ -71,7 +71,7 @@ class RacingStoreTest {
                 sync(store);
                 disk.powerLoss();
             }
-            try (Store store = LogStore.open(disk.mount(), Runs.CLUSTER, 1, StoreSettings.TINY, host)) {
+            try (Store store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, StoreSettings.TINY, host)) {
                 assertRecovered(store);
             }
         }
@@ -85,17 +85,17 @@ class RacingStoreTest {
             if (roll < 100) {
                 append(store, id, 1 + random.nextInt(3));
             } else if (roll < 170 && !shard.tail.isEmpty()) {
-                List<Run> done = shard.tail.subList(0, 1 + random.nextInt(shard.tail.size()));
+                List<SealedBatch> done = shard.tail.subList(0, 1 + random.nextInt(shard.tail.size()));
                 store.commit(id, done.getLast().last().index());
                 shard.committed.addAll(done);
                 done.clear();
             } else if (roll < 180) {
                 shard.tail.subList(random.nextInt(shard.tail.size() + 1), shard.tail.size()).clear();
-                store.save(id, Runs.promise(id, ++shard.term, 1));
+                store.save(id, Batches.hardState(id, ++shard.term, 1));
                 append(store, id, 1);
             } else if (roll < 186) {
                 // A replica that comes and goes leaves dead space, so segments are packed under the readers.
-                store.append(runs.next(SHARDS, Runs.origin(SHARDS), 12_000));
+                store.append(batches.next(SHARDS, Batches.origin(SHARDS), 12_000));
                 store.drop(SHARDS);
             } else if (roll < 196) {
                 store.flush();
@@ -109,10 +109,11 @@ class RacingStoreTest {
 
     private void append(Store store, int id, int entries) {
         Shard shard = shards.get(id);
-        List<Run> before = shard.tail.isEmpty() ? shard.committed : shard.tail;
-        Position last = before.isEmpty() ? Runs.origin(id) : before.getLast().last().position();
-        shard.tail.add(Runs.of(id, shard.term, last,
-                IntStream.rangeClosed(1, entries).mapToObj(n -> runs.batch("s", last.index() + n, 1, 40)).toList()));
+        List<SealedBatch> before = shard.tail.isEmpty() ? shard.committed : shard.tail;
+        Position last = before.isEmpty() ? Batches.origin(id) : before.getLast().last().position();
+        shard.tail.add(Batches.of(id, shard.term, last,
+                IntStream.rangeClosed(1, entries).mapToObj(n -> batches.eventBatch("s", last.index() + n, 1, 40))
+                        .toList()));
         store.append(shard.tail.getLast());
     }
 
@@ -126,7 +127,7 @@ class RacingStoreTest {
     private void read(Store store, SplittableRandom random) {
         while (writing) {
             int id = random.nextInt(SHARDS);
-            List<Run> committed = shards.get(id).committed;
+            List<SealedBatch> committed = shards.get(id).committed;
             int count = committed.size();
             if (count > 0) {
                 assertCommitted(store, committed.get(random.nextBoolean() ? count - 1 : random.nextInt(count)));
@@ -134,10 +135,11 @@ class RacingStoreTest {
         }
     }
 
-    private static void assertCommitted(Store store, Run run) {
-        int id = run.shard();
-        Entry entry = run.last();
-        assertEquals(entry.index(), store.findEvent(id, ((Batch) entry.body()).draft().eventKeys().getFirst()));
+    private static void assertCommitted(Store store, SealedBatch batch) {
+        int id = batch.shard();
+        Entry entry = batch.last();
+        assertEquals(entry.index(),
+                store.findEvent(id, ((EventBatch) entry.body()).unsequenced().eventKeys().getFirst()));
         assertTrue(store.head(id, STREAM).version() >= entry.index());
         assertEquals(entry.index(), store.findVersion(id, STREAM, entry.index()));
         assertEquals(entry.position(), store.entry(id, entry.index()).position());
@@ -152,9 +154,9 @@ class RacingStoreTest {
             long commit = shard.committed.getLast().last().index();
             assertTrue(saved.get(id).committed().index() <= commit);
             store.commit(id, commit);
-            shard.committed.forEach(run -> assertCommitted(store, run));
-            for (Run run : shard.tail) {
-                assertEquals(run.last().position(), store.slot(id, run.last().index()).position());
+            shard.committed.forEach(batch -> assertCommitted(store, batch));
+            for (SealedBatch batch : shard.tail) {
+                assertEquals(batch.last().position(), store.slot(id, batch.last().index()).position());
             }
         }
     }

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.HashSet;
@@ -38,7 +38,7 @@ class RotModelTest {
             node.store.close();
             // Rot that no lookup has met would fail the store in the next round, and with it that round's writes.
             if (work.random.nextBoolean() || indexIsHarmed) {
-                node.disk.delete(Snapshot.FILE);
+                node.disk.delete(Manifest.FILE);
             }
             startAndRefill(work);
         }
@@ -58,15 +58,15 @@ class RotModelTest {
     private static void startAndRefill(Workload work) throws IOException {
         SteppedStore node = work.node;
         node.start();
-        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.promise().blank());
-        assertTrue(admitsLoss || work.model.describes(node.recovered, work.model.notes().size()),
+        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.hardState().blank());
+        assertTrue(admitsLoss || work.model.describes(node.recovered, work.model.directoryRecords().size()),
                 "a loss went unnoticed");
         while (!refill(work)) {
             node.settle();
             node.start();
             // The failure may have cut the refill short, leaving some replicas whole and the rest still blank.
-            node.recovered.forEach((number, saved) -> assertTrue(saved.promise().blank()
-                    || (saved.promise().equals(work.model.shard(number).promise())
+            node.recovered.forEach((number, saved) -> assertTrue(saved.hardState().blank()
+                    || (saved.hardState().equals(work.model.shard(number).hardState())
                             && Model.last(saved).equals(work.model.shard(number).last())),
                     "a loss went unnoticed"));
         }
@@ -78,11 +78,12 @@ class RotModelTest {
         node.recovered.keySet().stream().filter(shard -> !work.model.shards().containsKey(shard))
                 .forEach(node.store::drop);
         work.model.shards().values().forEach(shard -> refill(node.store, shard, node.recovered.get(shard.number())));
-        List<byte[]> notes = work.model.notes();
-        notes.subList(node.store.noteCount(), notes.size()).forEach(node.store::addNote);
+        List<byte[]> directoryRecords = work.model.directoryRecords();
+        directoryRecords.subList(node.store.directoryRecordCount(), directoryRecords.size())
+                .forEach(node.store::addDirectoryRecord);
         node.settle();
         try {
-            work.model.shards().values().forEach(shard -> shard.runs().forEach(run -> repair(node.store, run)));
+            work.model.shards().values().forEach(shard -> shard.batches().forEach(batch -> repair(node.store, batch)));
             work.model.check(node.store);
         } catch (DamagedException e) {
             assertEquals(0, e.index());
@@ -91,28 +92,28 @@ class RotModelTest {
     }
 
     private static void refill(Store store, Model.Shard shard, SavedReplica saved) {
-        Set<Position> known = new HashSet<>(List.of(Runs.origin(shard.number())));
-        shard.runs().forEach(run -> known.add(run.last().position()));
+        Set<Position> known = new HashSet<>(List.of(Batches.origin(shard.number())));
+        shard.batches().forEach(batch -> known.add(batch.last().position()));
         long held = 0;
         if (saved != null && known.contains(Model.last(saved))) {
             held = Model.last(saved).index();
         } else if (saved != null) {
             store.drop(shard.number()); // A lost record has brought back replaced runs, or a dropped replica.
         }
-        for (Run run : shard.runs()) {
-            if (run.first().index() > held) {
-                store.append(run);
+        for (SealedBatch batch : shard.batches()) {
+            if (batch.first().index() > held) {
+                store.append(batch);
             }
         }
         store.commit(shard.number(), shard.committed());
-        store.save(shard.number(), shard.promise());
+        store.save(shard.number(), shard.hardState());
     }
 
-    private static void repair(Store store, Run run) {
+    private static void repair(Store store, SealedBatch batch) {
         try {
-            assertArrayEquals(Runs.bytes(run), Runs.bytes(store.run(run.shard(), run.first().index())));
+            assertArrayEquals(Batches.bytes(batch), Batches.bytes(store.run(batch.shard(), batch.first().index())));
         } catch (DamagedException e) {
-            assertTrue(store.repair(run));
+            assertTrue(store.repair(batch));
         }
     }
 }

@@ -1,8 +1,8 @@
 package dev.hawser.storage;
 
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
@@ -30,7 +30,7 @@ final class SteppedStore {
     void start() throws IOException {
         writer.clear();
         background.clear();
-        store = LogStore.open(disk.mount(), Runs.CLUSTER, 1, settings,
+        store = LogStore.open(disk.mount(), Batches.CLUSTER, 1, settings,
                 new StoreHost(writer::add, background::add, () -> {}));
         recovered = store.takeRecovered();
     }
@@ -67,8 +67,8 @@ final class SteppedStore {
     }
 
     /** Flips a bit in the stored payload of a run's first event. */
-    void damage(Run run) {
-        byte[] payload = payload(run);
+    void damage(SealedBatch batch) {
+        byte[] payload = payload(batch);
         for (String name : files("log-")) {
             int at = indexOf(disk.contents(name), payload);
             if (at >= 0) {
@@ -79,8 +79,8 @@ final class SteppedStore {
         throw new AssertionError("the run is not on the disk");
     }
 
-    static byte[] payload(Run run) {
-        return ((Batch) run.first().body()).draft().events().getFirst().data();
+    static byte[] payload(SealedBatch batch) {
+        return ((EventBatch) batch.first().body()).unsequenced().events().getFirst().data();
     }
 
     static int indexOf(byte[] bytes, byte[] part) {

@@ -5,10 +5,10 @@ import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
@@ -45,7 +45,7 @@ final class StoreBench implements Runnable {
     private static final long MEMORY_BYTES = Long.getLong("memoryMiB", 512) << 20;
     private static final long MOST_BACKLOG_BYTES = 32 << 20;
 
-    private record Flush(long ticket, long dueNanos, List<Run> runs) {}
+    private record Flush(long ticket, long dueNanos, List<SealedBatch> batches) {}
 
     /** Nanoseconds, as samples and as a mean for each item. */
     private static final class Timer {
@@ -79,13 +79,13 @@ final class StoreBench implements Runnable {
 
     private StoreBench(Path folder) throws IOException {
         random.nextBytes(payload);
-        Hash cluster = Runs.CLUSTER; // Loads the signature library before the clock starts.
+        Hash cluster = Batches.CLUSTER; // Loads the signature library before the clock starts.
         long start = System.nanoTime();
         store = LogStore.open(FileDisk.open(folder), cluster, 1, StoreSettings.forMemory(MEMORY_BYTES),
                 new StoreHost(executor("writer"), executor("background"), () -> LockSupport.unpark(loop)));
         Map<Integer, SavedReplica> recovered = store.takeRecovered();
         Arrays.setAll(last,
-                shard -> recovered.containsKey(shard) ? Model.last(recovered.get(shard)) : Runs.origin(shard));
+                shard -> recovered.containsKey(shard) ? Model.last(recovered.get(shard)) : Batches.origin(shard));
         if (!recovered.isEmpty()) {
             System.out.printf("opened %,d entries in %.2f s%n", Arrays.stream(last).mapToLong(Position::index).sum(),
                     (System.nanoTime() - start) / 1e9);
@@ -163,10 +163,10 @@ final class StoreBench implements Runnable {
             } else if (due > now || store.backlogBytes() > MOST_BACKLOG_BYTES) {
                 LockSupport.parkNanos(Math.max(due - now, 100_000));
             } else {
-                List<Run> runs = Stream.generate(this::nextRun).limit(perFlush).toList();
-                time("lookup", runs.subList(0, Math.ceilDiv(perFlush, 5)), this::lookUp);
-                time("append", runs, store::append);
-                unsynced.add(new Flush(store.flush(), System.nanoTime(), runs));
+                List<SealedBatch> batches = Stream.generate(this::nextBatch).limit(perFlush).toList();
+                time("lookup", batches.subList(0, Math.ceilDiv(perFlush, 5)), this::lookUp);
+                time("append", batches, store::append);
+                unsynced.add(new Flush(store.flush(), System.nanoTime(), batches));
                 sent += perFlush;
             }
         }
@@ -175,34 +175,36 @@ final class StoreBench implements Runnable {
     private void commitSynced() {
         while (!unsynced.isEmpty() && unsynced.peek().ticket <= store.synced()) {
             Flush flush = unsynced.remove();
-            timer("sync").add(System.nanoTime() - flush.dueNanos, flush.runs.size());
-            time("commit", flush.runs, run -> store.commit(run.shard(), run.last().index()));
-            time("read", flush.runs.subList(0, Math.ceilDiv(flush.runs.size(), 5)),
-                    run -> Objects.requireNonNull(store.entry(run.shard(), run.last().index())));
+            timer("sync").add(System.nanoTime() - flush.dueNanos, flush.batches.size());
+            time("commit", flush.batches, batch -> store.commit(batch.shard(), batch.last().index()));
+            time("read", flush.batches.subList(0, Math.ceilDiv(flush.batches.size(), 5)),
+                    batch -> Objects.requireNonNull(store.entry(batch.shard(), batch.last().index())));
         }
     }
 
-    private Run nextRun() {
+    private SealedBatch nextBatch() {
         int stream = random.nextInt(STREAMS);
         int shard = stream % SHARDS;
-        Draft draft = new Draft(Runs.TENANT, "tenant", "stream-" + stream, Id128.ZERO,
+        UnsequencedAppend unsequenced = new UnsequencedAppend(Batches.TENANT, "tenant", "stream-" + stream, Id128.ZERO,
                 List.of(Event.binary(Long.toHexString(random.nextLong()), "", payload)));
-        Run run = Runs.of(shard, 1, last[shard], List.of(new Batch(last[shard].index() + 1, 0, draft)));
-        last[shard] = run.last().position();
-        return run;
+        SealedBatch batch = Batches.of(shard, 1, last[shard],
+                List.of(new EventBatch(last[shard].index() + 1, 0, unsequenced)));
+        last[shard] = batch.last().position();
+        return batch;
     }
 
     /** What a leader asks before an append. A node leads a fifth of its shards. */
-    private void lookUp(Run run) {
-        Draft draft = ((Batch) run.first().body()).draft();
-        Invariant.check(store.findEvent(run.shard(), draft.eventKeys().getFirst()) == 0
-                && store.head(run.shard(), draft.streamKey()).index() < run.first().index(), "the event is new");
+    private void lookUp(SealedBatch batch) {
+        UnsequencedAppend unsequenced = ((EventBatch) batch.first().body()).unsequenced();
+        Invariant.check(store.findEvent(batch.shard(), unsequenced.eventKeys().getFirst()) == 0
+                && store.head(batch.shard(), unsequenced.streamKey()).index() < batch.first().index(),
+                "the event is new");
     }
 
-    private void time(String name, List<Run> runs, Consumer<Run> action) {
+    private void time(String name, List<SealedBatch> batches, Consumer<SealedBatch> action) {
         long start = System.nanoTime();
-        runs.forEach(action);
-        timer(name).add(System.nanoTime() - start, runs.size());
+        batches.forEach(action);
+        timer(name).add(System.nanoTime() - start, batches.size());
     }
 
     private Timer timer(String name) {

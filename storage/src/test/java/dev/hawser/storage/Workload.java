@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class Workload {
     final SteppedStore node;
     final SplittableRandom random;
     Model model = Model.EMPTY;
-    private final Runs runs;
+    private final Batches batches;
     private final List<Model> states = new ArrayList<>(List.of(Model.EMPTY));
     private final List<Flush> flushes = new ArrayList<>();
     private final Set<Position> everCommitted = new HashSet<>();
@@ -33,7 +33,7 @@ final class Workload {
     Workload(long seed) throws IOException {
         node = new SteppedStore(seed);
         random = new SplittableRandom(seed);
-        runs = new Runs(seed);
+        batches = new Batches(seed);
     }
 
     void run(int operations) {
@@ -44,21 +44,21 @@ final class Workload {
                 append(shard);
             } else if (choice < 55) {
                 term++;
-                append(shard.through(randomRunEnd(shard)));
+                append(shard.through(randomBatchEnd(shard)));
             } else if (choice < 80) {
                 commit(shard);
             } else if (choice < 90) {
-                Promise promise = Runs.promise(shard.number(), ++term, random.nextInt(4));
-                node.store.save(shard.number(), promise);
-                wrote(model.with(shard.withPromise(promise)));
+                HardState hardState = Batches.hardState(shard.number(), ++term, random.nextInt(4));
+                node.store.save(shard.number(), hardState);
+                wrote(model.with(shard.withHardState(hardState)));
             } else if (choice < 91) {
                 node.store.drop(shard.number());
                 wrote(model.without(shard.number()));
             } else if (choice < 95) {
-                byte[] note = new byte[random.nextInt(300)];
-                random.nextBytes(note);
-                node.store.addNote(note);
-                wrote(model.withNote(note));
+                byte[] directoryRecord = new byte[random.nextInt(300)];
+                random.nextBytes(directoryRecord);
+                node.store.addDirectoryRecord(directoryRecord);
+                wrote(model.withNote(directoryRecord));
             } else if (choice < 115) {
                 flush();
             } else if (choice < 120) {
@@ -69,36 +69,38 @@ final class Workload {
         }
     }
 
-    private long randomRunEnd(Model.Shard shard) {
+    private long randomBatchEnd(Model.Shard shard) {
         long index = random.nextLong(shard.committed(), shard.last().index() + 1);
         return shard.through(index).last().index();
     }
 
     private void append(Model.Shard shard) {
-        Run run = random.nextInt(12) == 0 ? Runs.control(shard.number(), ++term, shard.last()) : batches(shard);
-        node.store.append(run);
-        wrote(model.with(shard.plus(run)));
+        SealedBatch batch = random.nextInt(12) == 0
+                ? Batches.control(shard.number(), ++term, shard.last())
+                : batches(shard);
+        node.store.append(batch);
+        wrote(model.with(shard.plus(batch)));
     }
 
-    private Run batches(Model.Shard shard) {
+    private SealedBatch batches(Model.Shard shard) {
         Map<String, Long> versions = new HashMap<>();
-        List<Batch> batches = new ArrayList<>();
+        List<EventBatch> eventBatches = new ArrayList<>();
         for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
             String stream = Model.STREAMS.get(random.nextInt(Model.STREAMS.size()));
             long version = versions.computeIfAbsent(stream, _ -> shard.head(stream).version());
             int events = random.nextInt(40) == 0 ? 20 : random.nextInt(1, 3);
             int bytes = random.nextInt(100) == 0 ? 10_000 : random.nextInt(200);
-            batches.add(runs.batch(stream, version + 1, events, bytes / events));
-            versions.put(stream, batches.getLast().lastVersion());
+            eventBatches.add(batches.eventBatch(stream, version + 1, events, bytes / events));
+            versions.put(stream, eventBatches.getLast().lastVersion());
         }
-        return Runs.of(shard.number(), term, shard.last(), batches);
+        return Batches.of(shard.number(), term, shard.last(), eventBatches);
     }
 
     private void commit(Model.Shard shard) {
-        long index = random.nextBoolean() ? shard.last().index() : randomRunEnd(shard);
+        long index = random.nextBoolean() ? shard.last().index() : randomBatchEnd(shard);
         if (index > shard.committed()) {
             node.store.commit(shard.number(), index);
-            shard.through(index).runs().forEach(run -> everCommitted.add(run.last().position()));
+            shard.through(index).batches().forEach(batch -> everCommitted.add(batch.last().position()));
             model = model.with(shard.withCommit(index));
         }
     }
@@ -121,7 +123,8 @@ final class Workload {
 
     /** After a restart: finds which of the states it came back in, and goes on from there. */
     void resumeFromOneOf(List<Model> possible) {
-        Model found = possible.stream().filter(state -> state.describes(node.recovered, node.store.noteCount()))
+        Model found = possible.stream()
+                .filter(state -> state.describes(node.recovered, node.store.directoryRecordCount()))
                 .findFirst().orElse(null);
         assertNotNull(found, "the store came back in no state that it was ever in, or lost a synced write");
         resumeFrom(found);

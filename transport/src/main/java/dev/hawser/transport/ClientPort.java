@@ -301,7 +301,7 @@ public final class ClientPort {
         /** Unread replies hold their tenants' shares, which those tenants' other clients need. */
         private void closeIfStuck() {
             if (stuck) {
-                fail(new RefusedException(Refusal.STALLED, "the client does not read its replies"));
+                fail(new PeerRefusedException(Refusal.STALLED, "the client does not read its replies"));
             }
             stuck = unsentBytes() > 0;
         }

@@ -63,7 +63,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected final void enqueue(T item) {
         outbox.add(item);
         if (sharesFrames()) {
-            Turn.atEnd(scheduleDrain);
+            WakeBatch.atEnd(scheduleDrain);
         } else {
             scheduleDrain();
         }
@@ -176,7 +176,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         ByteBuf frame = (ByteBuf) message;
         try {
             if (failure == null) {
-                Turn.of(() -> received(frame.nioBuffer()));
+                WakeBatch.of(() -> received(frame.nioBuffer()));
             }
         } finally {
             frame.release();

@@ -30,12 +30,13 @@ public record Identity(String cluster, Role role, int node, long rank) {
     }
 
     /** Reads the claim without checking who signed it. */
-    public static Identity of(X509Certificate certificate) throws RefusedException {
+    public static Identity of(X509Certificate certificate) throws PeerRefusedException {
         Collection<List<?>> names;
         try {
             names = certificate.getSubjectAlternativeNames();
         } catch (CertificateParsingException e) {
-            throw new RefusedException(Refusal.UNTRUSTED, "the certificate's names do not parse: " + e.getMessage());
+            throw new PeerRefusedException(Refusal.UNTRUSTED,
+                    "the certificate's names do not parse: " + e.getMessage());
         }
         for (List<?> name : names == null ? List.<List<?>>of() : names) {
             Matcher uri = URI.matcher(String.valueOf(name.get(1)));
@@ -44,6 +45,6 @@ public record Identity(String cluster, Role role, int node, long rank) {
                         Integer.parseInt(uri.group(3)), Long.parseLong(uri.group(4)));
             }
         }
-        throw new RefusedException(Refusal.UNTRUSTED, "the certificate is not a Hawser certificate");
+        throw new PeerRefusedException(Refusal.UNTRUSTED, "the certificate is not a Hawser certificate");
     }
 }

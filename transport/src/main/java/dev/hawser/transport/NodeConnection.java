@@ -41,8 +41,8 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     }
 
     /**
-     * Connects. The future fails with a {@link RefusedException} if the node is not the one wanted, and cancelling it
-     * gives up the attempt.
+     * Connects. The future fails with a {@link PeerRefusedException} if the node is not the one wanted, and cancelling
+     * it gives up the attempt.
      *
      * @param tls from {@link TlsKey#dialling}
      * @param node the id that must answer, or 0 for any
@@ -52,18 +52,18 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
             IntToLongFunction keyFloor, int connectMillis, Listener listener) {
         Sockets.Screen screen = found -> {
             if (node != 0 && found.node() != node) {
-                throw new RefusedException(Refusal.WRONG_NODE,
+                throw new PeerRefusedException(Refusal.WRONG_NODE,
                         "node " + found.node() + " answers at " + address + ", not node " + node);
             }
             if (found.rank() < keyFloor.applyAsLong(found.node())) {
-                throw new RefusedException(Refusal.RETIRED_KEY,
+                throw new PeerRefusedException(Refusal.RETIRED_KEY,
                         "node " + found.node() + " at " + address + " shows a retired key");
             }
         };
         CompletableFuture<NodeConnection> result = new CompletableFuture<>();
         CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, screen, secured -> {
             if (!Protocol.CLIENT.isAgreedOn(secured.channel())) {
-                result.completeExceptionally(new RefusedException(Refusal.WRONG_VERSION, explainMismatch(secured)));
+                result.completeExceptionally(new PeerRefusedException(Refusal.WRONG_VERSION, explainMismatch(secured)));
                 return secured.channel().close().channel();
             }
             NodeConnection connection = new NodeConnection(secured, listener);

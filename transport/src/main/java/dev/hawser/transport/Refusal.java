@@ -48,7 +48,7 @@ public enum Refusal {
     public static @Nullable Refusal of(Throwable failure) {
         Refusal found = null;
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof RefusedException refused) {
+            if (cause instanceof PeerRefusedException refused) {
                 return refused.refusal();
             } else if (cause instanceof TooLongFrameException) {
                 return OVERSIZED;

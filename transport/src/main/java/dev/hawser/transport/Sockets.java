@@ -114,7 +114,7 @@ public final class Sockets {
 
     /** Decides on a node by its certificate, before anything is sent or read. */
     public interface Screen {
-        void admit(Identity remote) throws RefusedException;
+        void admit(Identity remote) throws PeerRefusedException;
     }
 
     /** Takes whoever the TLS context trusts. */
@@ -135,7 +135,7 @@ public final class Sockets {
         AddressRace.Attempt attempt = (remote, failed) -> connect(loop, tls, remote, connectMillis, secured -> {
             try {
                 screen.admit(secured.remote());
-            } catch (RefusedException refused) {
+            } catch (PeerRefusedException refused) {
                 failed.accept(refused);
                 secured.channel().close();
                 return;
@@ -192,7 +192,7 @@ public final class Sockets {
         handler.handshakeFuture().addListener(done -> {
             try {
                 if (!done.isSuccess()) {
-                    failed.accept(RefusedException.unwrap(done.cause()));
+                    failed.accept(PeerRefusedException.unwrap(done.cause()));
                     return;
                 }
                 SSLSession session = handler.engine().getSession();
@@ -204,7 +204,7 @@ public final class Sockets {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, 512 << 10));
                 channel.pipeline().remove(untilOpen);
                 opened.accept(secured);
-            } catch (SSLPeerUnverifiedException | RefusedException | RuntimeException e) {
+            } catch (SSLPeerUnverifiedException | PeerRefusedException | RuntimeException e) {
                 failed.accept(e);
                 channel.close();
             }

@@ -32,18 +32,18 @@ public final class Trust extends X509ExtendedTrustManager implements ResumableX5
     }
 
     /** Checks a chain, leaf first. */
-    public Identity check(List<X509Certificate> chain) throws RefusedException {
+    public Identity check(List<X509Certificate> chain) throws PeerRefusedException {
         Identity identity = Identity.of(chain.get(0));
         if (!identity.cluster().equals(cluster)) {
-            throw new RefusedException(Refusal.WRONG_CLUSTER,
+            throw new PeerRefusedException(Refusal.WRONG_CLUSTER,
                     "the certificate is from cluster " + identity.cluster() + ", not " + cluster);
         }
         if (!roles.contains(identity.role())) {
-            throw new RefusedException(Refusal.WRONG_ROLE,
+            throw new PeerRefusedException(Refusal.WRONG_ROLE,
                     "the certificate is for a " + identity.role().name().toLowerCase(Locale.ROOT));
         }
         if (chain.size() > MAX_CHAIN || !reachesRoot(chain)) {
-            throw new RefusedException(Refusal.UNTRUSTED, "no trusted authority signed the certificate");
+            throw new PeerRefusedException(Refusal.UNTRUSTED, "no trusted authority signed the certificate");
         }
         return identity;
     }

@@ -4,8 +4,8 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Der;
@@ -66,7 +66,7 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
             Instant expiry) {
         long rank = KeyRank.of(epoch, keyEpoch);
         Identity identity = new Identity(cluster.toString(), Identity.Role.NODE, node, rank);
-        return new IssuedKey(Enrolment.issue(cluster, signingKey, node, rank, keys.signing()),
+        return new IssuedKey(KeyCertificate.issue(cluster, signingKey, node, rank, keys.signing()),
                 chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream().map(Der::bytes).toList());
     }
 

@@ -37,7 +37,7 @@ public record SecretKeys(SigningKey signing, KeyPair tls) {
 
     /** Whether these are the keys that were issued. */
     public boolean match(IssuedKey issued) {
-        return issued.enrolment().key().equals(signing.publicKey()) && Arrays.equals(tls.getPublic().getEncoded(),
+        return issued.keyCertificate().key().equals(signing.publicKey()) && Arrays.equals(tls.getPublic().getEncoded(),
                 Der.chain(issued.certificates()).getFirst().getPublicKey().getEncoded());
     }
 

@@ -4,7 +4,7 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.pki.Authority;
-import dev.hawser.admin.pki.Lineage;
+import dev.hawser.admin.pki.AuthorityChain;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.ShardRange;
 import dev.hawser.cli.support.CliException;
@@ -16,8 +16,8 @@ import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.directory.records.Order;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
@@ -140,8 +140,8 @@ public final class Admin implements AutoCloseable {
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
         evidence.requireConfirmed();
-        Order order = draft(changes);
-        Outcome outcome = submit(order.id(), sign(order));
+        SignedCommand command = draft(changes);
+        Outcome outcome = submit(command.id(), sign(command));
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
         }
@@ -158,13 +158,13 @@ public final class Admin implements AutoCloseable {
         }
     }
 
-    static Order draft(List<? extends Change> changes) {
-        return new Order(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
+    static SignedCommand draft(List<? extends Change> changes) {
+        return new SignedCommand(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
     }
 
-    private byte[] sign(Order order) {
+    private byte[] sign(SignedCommand command) {
         Authority authority = authority();
-        return order.sign(cluster(), authority.epoch(), authority.signingKey());
+        return command.sign(cluster(), authority.epoch(), authority.signingKey());
     }
 
     private Outcome submit(Id128 id, byte[] record) throws InterruptedException {
@@ -228,7 +228,8 @@ public final class Admin implements AutoCloseable {
     /** Returns the genesis, having traced a node's word for the authorities from it to the one at hand. */
     Genesis requireGenuine(Topology topology) {
         Genesis genesis = calls.genesis();
-        if (!genesis.cluster().equals(cluster()) || !Lineage.holds(genesis, topology.authorities(), authority())) {
+        if (!genesis.cluster().equals(cluster())
+                || !AuthorityChain.holds(genesis, topology.authorities(), authority())) {
             throw CliException.failed("a node gave a genesis or an authority that cannot be traced to this cluster;"
                     + " one of its nodes may be compromised");
         }

@@ -8,7 +8,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public final class NodeVouch extends AdminCommand {
     /** An operator who vouches for one node at a time should not wait for a directory that cannot be back yet. */
     private boolean mayServe(ShardStatus directory) {
         return acceptLoss || directory.electorates().stream().allMatch(voters -> voters.stream()
-                .filter(node -> nodes.contains(node) || directory.isSure(node))
+                .filter(node -> nodes.contains(node) || directory.isRecovered(node))
                 .count() >= Shards.majority(voters.size()));
     }
 
@@ -63,14 +63,14 @@ public final class NodeVouch extends AdminCommand {
         if (report == null) {
             throw CliException.failed("start node " + node + " first: " + status.silent().get(node));
         }
-        if (!acceptLoss && count(report, Standing.BLANK) > 0 && count(report, Standing.UNSURE) == 0) {
+        if (!acceptLoss && count(report, RecoveryStatus.EMPTY) > 0 && count(report, RecoveryStatus.UNVERIFIED) == 0) {
             throw CliException.failed("node " + node + " found its disk empty or damaged, so it cannot be vouched for;"
                     + " `hawser status` says what can be done");
         }
         return report;
     }
 
-    private static int count(NodeStatus report, Standing standing) {
-        return (int) report.replicas().stream().filter(replica -> replica.standing() == standing).count();
+    private static int count(NodeStatus report, RecoveryStatus recoveryStatus) {
+        return (int) report.replicas().stream().filter(replica -> replica.recoveryStatus() == recoveryStatus).count();
     }
 }

@@ -29,7 +29,7 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
     private static final int NODES_PER_CORE = 16;
     /** So few can each pace their flushes by the cores that their process sees, which is twice a fair share. */
     private static final int FEW_NODES = 8;
-    /** How many processes one core can carry pulses for at the default pace. Each wakes to a cold cache. */
+    /** How many processes one core can carry heartbeats for at the default pace. Each wakes to a cold cache. */
     private static final int PROCESSES_PER_CORE = 2;
 
     private static final int ROOMY_CORES = 4;

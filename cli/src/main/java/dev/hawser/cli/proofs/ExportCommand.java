@@ -86,7 +86,7 @@ public final class ExportCommand extends HawserCommand {
             file.truncate(0);
             ExportFile.writeHead(sink, checker.head());
         }
-        long total = checker.head().checkpoints().stream().mapToLong(each -> each.claim().position().index()).sum();
+        long total = checker.head().checkpoints().stream().mapToLong(each -> each.body().position().index()).sum();
         CompletableFuture<Void> syncing = CompletableFuture.completedFuture(null);
         while (!checker.unfinished().isEmpty()) {
             ExportPage page = exporter.page(checker.unfinished(), checker.nextIndex());

@@ -12,7 +12,7 @@ import dev.hawser.proof.ExportPage;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.ProofException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,7 +40,7 @@ public final class Exporter {
     private static final int CHECKPOINTS_AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private record Asked(Claim claim, long first, long last, CompletableFuture<ExportPage> page) {}
+    private record Asked(CheckpointBody claim, long first, long last, CompletableFuture<ExportPage> page) {}
 
     private final HawserClient client;
     private final Hash cluster;
@@ -96,8 +96,8 @@ public final class Exporter {
                 checkpoints.add(orElsewhere(asked.next(), shard, node -> calls.checkpoint(node, shard)));
             }
         }
-        List<Claim> claims = checkpoints.stream().map(Checkpoint::claim).toList();
-        return ExportHead.of(atNextReplica(claims.getFirst().shard(), node -> calls.grounds(node, claims)).get(),
+        List<CheckpointBody> bodies = checkpoints.stream().map(Checkpoint::body).toList();
+        return ExportHead.of(atNextReplica(bodies.getFirst().shard(), node -> calls.evidence(node, bodies)).get(),
                 checkpoints,
                 challenge, ends);
     }
@@ -107,44 +107,44 @@ public final class Exporter {
     }
 
     /** The page that starts at an index of the first unfinished shard. Ask in order. */
-    public ExportPage page(List<Claim> unfinished, long first) throws InterruptedException {
-        Claim claim = unfinished.getFirst();
+    public ExportPage page(List<CheckpointBody> unfinished, long first) throws InterruptedException {
+        CheckpointBody body = unfinished.getFirst();
         if (ahead.isEmpty()) {
-            ahead.add(ask(claim, first, claim.position().index()));
-        } else if (!ahead.getFirst().claim.equals(claim)) {
-            ahead.addFirst(ask(claim, first, claim.position().index()));
+            ahead.add(ask(body, first, body.position().index()));
+        } else if (!ahead.getFirst().claim.equals(body)) {
+            ahead.addFirst(ask(body, first, body.position().index()));
         } else if (ahead.getFirst().first > first) {
             // The page before this one was full before the end of its range.
-            ahead.addFirst(ask(claim, first, ahead.getFirst().first - 1));
+            ahead.addFirst(ask(body, first, ahead.getFirst().first - 1));
         }
         askAhead(unfinished);
         Asked asked = ahead.removeFirst();
-        ExportPage page = orElsewhere(asked.page, claim.shard(), node -> fetch(node, claim, first, asked.last));
+        ExportPage page = orElsewhere(asked.page, body.shard(), node -> fetch(node, body, first, asked.last));
         entriesPerPage = Math.clamp(page.count() * (768 << 10) / page.bytes().length, 1, 4096);
         return page;
     }
 
-    private void askAhead(List<Claim> unfinished) {
+    private void askAhead(List<CheckpointBody> unfinished) {
         Asked newest = ahead.getLast();
         long next = newest.last + 1;
-        for (Claim claim : unfinished.subList(unfinished.indexOf(newest.claim), unfinished.size())) {
-            for (; next <= claim.position().index(); next = ahead.getLast().last + 1) {
+        for (CheckpointBody body : unfinished.subList(unfinished.indexOf(newest.claim), unfinished.size())) {
+            for (; next <= body.position().index(); next = ahead.getLast().last + 1) {
                 if (ahead.size() >= PAGES_AHEAD) {
                     return;
                 }
-                ahead.addLast(ask(claim, next, claim.position().index()));
+                ahead.addLast(ask(body, next, body.position().index()));
             }
             next = 1;
         }
     }
 
-    private Asked ask(Claim claim, long first, long end) {
+    private Asked ask(CheckpointBody body, long first, long end) {
         long last = Math.min(end, first + entriesPerPage - 1);
-        return new Asked(claim, first, last, atNextReplica(claim.shard(), node -> fetch(node, claim, first, last)));
+        return new Asked(body, first, last, atNextReplica(body.shard(), node -> fetch(node, body, first, last)));
     }
 
-    private CompletableFuture<ExportPage> fetch(int node, Claim claim, long first, long last) {
-        return calls.page(node, claim, first, last).thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
+    private CompletableFuture<ExportPage> fetch(int node, CheckpointBody body, long first, long last) {
+        return calls.page(node, body, first, last).thenApplyAsync(bytes -> new ExportPage(cluster, bytes));
     }
 
     private <T> T orElsewhere(CompletableFuture<T> asked, int shard, IntFunction<CompletableFuture<T>> again)

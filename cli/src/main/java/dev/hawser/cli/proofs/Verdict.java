@@ -4,7 +4,7 @@ import dev.hawser.api.Retirements;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface Verdict {
     /** The last entry of a shard that a proof covers. */
     record Through(int shard, long term, long index, String hash) {
-        static Through of(Claim claim) {
-            Position position = claim.position();
-            return new Through(claim.shard(), position.term(), position.index(), position.hash().toString());
+        static Through of(CheckpointBody body) {
+            Position position = body.position();
+            return new Through(body.shard(), position.term(), position.index(), position.hash().toString());
         }
     }
 
@@ -68,6 +68,6 @@ sealed interface Verdict {
     record Invalid(boolean valid, String error) implements Verdict {}
 
     static List<Through> through(ExportHead head) {
-        return head.checkpoints().stream().map(checkpoint -> Through.of(checkpoint.claim())).toList();
+        return head.checkpoints().stream().map(checkpoint -> Through.of(checkpoint.body())).toList();
     }
 }

@@ -13,8 +13,8 @@ import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.trust.ProofException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -96,9 +96,9 @@ public final class VerifyCommand extends HawserCommand {
 
     private void verifyReceipt(Receipt receipt, TrustRoot root) {
         receipt.verify(root);
-        Verdict.Through entry = Verdict.Through.of(receipt.claim());
+        Verdict.Through entry = Verdict.Through.of(receipt.body());
         List<Integer> signers = receipt.proof().checkpoint().seals().stream().map(Seal::node).sorted().toList();
-        String cluster = receipt.proof().grounds().cluster().toString();
+        String cluster = receipt.proof().evidence().cluster().toString();
         report(new Verdict.OfReceipt(true, "receipt", cluster, receipt.tenant(), receipt.stream(), receipt.version(),
                 receipt.event().id(), entry, signers, Verdict.Known.of(root)), root,
                 "Verified: event " + receipt.event().id() + " is version " + receipt.version() + " of "
@@ -127,7 +127,7 @@ public final class VerifyCommand extends HawserCommand {
         ExportHead.Completeness completeness = checker.head().completeness();
         String ends = through.stream().map(each -> "entry " + each.index() + " of shard " + each.shard())
                 .collect(Collectors.joining(", "));
-        report(new Verdict.OfExport(true, "export", checker.head().grounds().cluster().toString(), tenant,
+        report(new Verdict.OfExport(true, "export", checker.head().evidence().cluster().toString(), tenant,
                 checker.events(), through, completeness != null, checker.head().challenge(),
                 completeness == null ? null : completeness.asOfMillis(), Verdict.Known.of(root)), root,
                 completeness == null
@@ -157,9 +157,9 @@ public final class VerifyCommand extends HawserCommand {
     }
 
     private void printEvents(Entry entry) {
-        Batch batch = (Batch) entry.body();
-        for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
-            printEvent(batch.stored(version, entry.index()));
+        EventBatch eventBatch = (EventBatch) entry.body();
+        for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
+            printEvent(eventBatch.stored(version, entry.index()));
         }
     }
 

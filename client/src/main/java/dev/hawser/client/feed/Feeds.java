@@ -38,7 +38,7 @@ public final class Feeds {
     private final String cluster;
     private final Scheduler scheduler;
     /** The shards of the feed last read. They never change, and the routes that name them all are large. */
-    private volatile @Nullable Shards latest;
+    private volatile @Nullable FeedShards latest;
 
     /** For a server with its own way to reach nodes. The executor must not run tasks on the thread that gives them. */
     public Feeds(Sender sender, String key, String cluster, Executor executor) {
@@ -142,8 +142,8 @@ public final class Feeds {
         return cursor;
     }
 
-    private CompletableFuture<Shards> shardsOf(FeedScope scope) {
-        Shards known = latest;
+    private CompletableFuture<FeedShards> shardsOf(FeedScope scope) {
+        FeedShards known = latest;
         if (known != null && known.scope().equals(scope)) {
             return CompletableFuture.completedFuture(known);
         }
@@ -160,7 +160,7 @@ public final class Feeds {
             });
         }
         return ids.thenApply(list -> {
-            Shards found = new Shards(sender, key, scope, list);
+            FeedShards found = new FeedShards(sender, key, scope, list);
             latest = found;
             return found;
         });

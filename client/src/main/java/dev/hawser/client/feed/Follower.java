@@ -25,7 +25,7 @@ public final class Follower implements AutoCloseable {
     private static final int RETRY_MILLIS = 250;
     private static final int FETCH_EVENTS = 500;
 
-    private final Shards shards;
+    private final FeedShards shards;
     private final Scheduler scheduler;
     private final Cursor delivered;
     private final Cursor fetched;
@@ -38,7 +38,7 @@ public final class Follower implements AutoCloseable {
     private Reply.@Nullable Failure refusal;
     private boolean closed;
 
-    Follower(Shards shards, Cursor start, Scheduler scheduler) {
+    Follower(FeedShards shards, Cursor start, Scheduler scheduler) {
         this.shards = shards;
         this.scheduler = scheduler;
         delivered = start;
@@ -121,9 +121,9 @@ public final class Follower implements AutoCloseable {
 
     private void fetchDue() {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
-        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < Shards.WINDOW) {
+        while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < FeedShards.WINDOW) {
             fetching++;
-            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : Shards.ANY_PREFIX);
+            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : FeedShards.ANY_PREFIX);
         }
     }
 
@@ -185,7 +185,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private boolean narrow() {
-        return shards.width() <= Shards.WINDOW / 2;
+        return shards.width() <= FeedShards.WINDOW / 2;
     }
 
     private boolean stopped() {

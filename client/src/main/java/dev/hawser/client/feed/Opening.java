@@ -17,13 +17,13 @@ final class Opening {
 
     private Opening() {}
 
-    static CompletableFuture<Void> check(Shards shards, Cursor start, Scheduler scheduler) {
+    static CompletableFuture<Void> check(FeedShards shards, Cursor start, Scheduler scheduler) {
         List<Cursor.Place> places = IntStream.range(0, shards.width()).mapToObj(start::place)
                 .filter(place -> place.slot() == 0 || place.seen().index() > 0).toList();
         CompletableFuture<Void> checked = new CompletableFuture<>();
         AtomicInteger answers = new AtomicInteger();
         for (Cursor.Place place : places) {
-            CompletableFuture<Void> unused = shards.ask(place, 0, Shards.ANY_PREFIX).thenAccept(reply -> {
+            CompletableFuture<Void> unused = shards.ask(place, 0, FeedShards.ANY_PREFIX).thenAccept(reply -> {
                 if (reply instanceof Reply.Failure failure && !failure.code().isPassing()) {
                     checked.completeExceptionally(HawserException.of(failure));
                 }

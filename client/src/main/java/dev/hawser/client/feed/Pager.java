@@ -25,7 +25,7 @@ final class Pager {
     private static final int FEWEST_PROBES = 64;
     private static final int MOST_PROBES = 1024;
 
-    private final Shards shards;
+    private final FeedShards shards;
     private final Executor executor;
     private final Cursor start;
     private final Cursor reached;
@@ -41,7 +41,7 @@ final class Pager {
     private int count;
     private long bytes;
 
-    Pager(Shards shards, Cursor start, int limit, Executor executor) {
+    Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
         this.shards = shards;
         this.start = start;
         this.reached = start.copy();
@@ -54,12 +54,12 @@ final class Pager {
     }
 
     CompletableFuture<FeedBatch> fill() {
-        if (current.isEmpty() && !firstWave && waiting.size() > Shards.WINDOW) {
+        if (current.isEmpty() && !firstWave && waiting.size() > FeedShards.WINDOW) {
             int wave = beginTurns(probes);
             probes = Math.min(4 * probes, MOST_PROBES);
             return ask(wave, 0);
         }
-        int wave = current.isEmpty() ? beginTurns(Shards.WINDOW) : Math.min(current.size(), Shards.WINDOW);
+        int wave = current.isEmpty() ? beginTurns(FeedShards.WINDOW) : Math.min(current.size(), FeedShards.WINDOW);
         return ask(wave, (limit - count + wave - 1) / wave);
     }
 

@@ -39,7 +39,7 @@ public final class ReadAhead {
             int id) implements Source {
         @Override
         public CompletableFuture<Reply> guess(long after, int limit) {
-            return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, Shards.ANY_PREFIX,
+            return sender.send(new Request.Feed(key, tenant, stream, id, after, limit, FeedShards.ANY_PREFIX,
                     Anchor.START));
         }
 
@@ -69,7 +69,7 @@ public final class ReadAhead {
         return request -> {
             // A follower of many shards fetches them side by side already.
             if (!(request instanceof Request.Feed feed) || feed.limit() == 0
-                    || feed.waitMillis() == Shards.ANY_PREFIX) {
+                    || feed.waitMillis() == FeedShards.ANY_PREFIX) {
                 return sender.send(request);
             }
             Shard shard = new Shard(sender, feed.key(), feed.tenant(), feed.stream(), feed.shard());

@@ -121,12 +121,12 @@ class FeedsTest {
             shards.append("acme", "s" + i, 500);
         }
         try (Follower follower = shards.feeds("c").follow(ACME, null)) {
-            while (shards.pagesServed.get() < Shards.WINDOW) {
+            while (shards.pagesServed.get() < FeedShards.WINDOW) {
                 Thread.sleep(5);
             }
             // Time for a follower without a bound to show it.
             Thread.sleep(200);
-            assertTrue(shards.pagesServed.get() < Shards.WINDOW * 3 / 2);
+            assertTrue(shards.pagesServed.get() < FeedShards.WINDOW * 3 / 2);
             for (int left = 400 * 500; left > 0;) {
                 left -= follower.next(WAIT).events().size();
             }

@@ -1,13 +1,13 @@
 package dev.hawser.directory.accounts;
 
-import static dev.hawser.directory.records.OrderRefusedException.require;
+import static dev.hawser.directory.records.CommandRefusedException.require;
 
 import dev.hawser.api.Limits;
 import dev.hawser.api.ShardRange;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.directory.records.OrderRefusedException;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.ids.Id128;
 import java.util.HashMap;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tenants and credentials. One thread edits; any thread reads. */
 public final class Accounts {
-    public final Table<String, Tenant> tenants = new Table<>(Tenant::name);
-    public final Table<Long, Credential> credentials = new Table<>(Credential::id);
+    public final KeyedTable<String, Tenant> tenants = new KeyedTable<>(Tenant::name);
+    public final KeyedTable<Long, Credential> credentials = new KeyedTable<>(Credential::id);
     public final TenantTree tree = new TenantTree();
     private final int shardCount;
     /** Most tenants have one shard, and share these. */
@@ -48,7 +48,7 @@ public final class Accounts {
             String name = change.name();
             String problem = Limits.nameProblem("tenant name", name);
             if (problem != null) {
-                throw new OrderRefusedException(problem);
+                throw new CommandRefusedException(problem);
             }
             require(find(name) == null, () -> "tenant " + name + " already exists");
             require(!change.id().equals(Id128.ZERO), () -> "a tenant's id must not be zero");
@@ -80,7 +80,7 @@ public final class Accounts {
         public void revoke(long id) {
             Credential old = credential(id);
             if (old == null) {
-                throw new OrderRefusedException("there is no credential " + HexFormat.of().toHexDigits(id));
+                throw new CommandRefusedException("there is no credential " + HexFormat.of().toHexDigits(id));
             }
             newCredentials.put(id, new Credential(id, old.check(), Access.REVOKED, old.tenants(), old.label()));
             require(!old.admin() || hasAdmin(), () -> "this is the last admin credential; create another first");
@@ -106,7 +106,7 @@ public final class Accounts {
         private Tenant tenant(String name) {
             Tenant tenant = find(name);
             if (tenant == null) {
-                throw new OrderRefusedException("there is no tenant " + name);
+                throw new CommandRefusedException("there is no tenant " + name);
             }
             return tenant;
         }

@@ -1,6 +1,6 @@
 package dev.hawser.directory.placement;
 
-import static dev.hawser.directory.records.OrderRefusedException.require;
+import static dev.hawser.directory.records.CommandRefusedException.require;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.records.Change;
@@ -12,8 +12,8 @@ import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -91,13 +91,13 @@ public final class TopologyEdit {
     }
 
     public void issue(IssuedKey key, Hash cluster) {
-        Enrolment enrolment = key.enrolment();
-        NodeEntry node = member(enrolment.node());
-        int authority = KeyRank.authority(enrolment.rank());
+        KeyCertificate keyCertificate = key.keyCertificate();
+        NodeEntry node = member(keyCertificate.node());
+        int authority = KeyRank.authority(keyCertificate.rank());
         require(authority < authorities.size()
-                && authorities.get(authority).key().signed(enrolment.digest(cluster), enrolment.signature()),
+                && authorities.get(authority).key().signed(keyCertificate.digest(cluster), keyCertificate.signature()),
                 () -> "the key for node " + node.id() + " is not enrolled by an authority of this cluster");
-        require(enrolment.rank() > node.newestRank(), () -> "node " + node.id() + " already has a key as new");
+        require(keyCertificate.rank() > node.newestRank(), () -> "node " + node.id() + " already has a key as new");
         nodes.set(node.id() - 1, node.withIssued(key));
     }
 
@@ -109,7 +109,7 @@ public final class TopologyEdit {
 
     public void publish(AuthorityKey authority, Hash cluster) {
         require(authority.epoch() == authorities.size(), () -> "the next authority is " + authorities.size());
-        Enrolment succession = authority.succession();
+        KeyCertificate succession = authority.succession();
         require(succession != null
                 && authorities.getLast().key().signed(succession.digest(cluster), succession.signature()),
                 () -> "only the newest authority can name the next");

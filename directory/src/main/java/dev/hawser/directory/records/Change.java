@@ -12,7 +12,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.HexFormat;
 import java.util.List;
 
-/** One step of an {@link Order}. */
+/** One step of an {@link SignedCommand}. */
 public sealed interface Change {
     /** The directory chooses which shards: the next {@code width} after those of the tenant before. */
     record CreateTenant(String name, Id128 id, int width, long bytesPerSecond) implements Change {}
@@ -123,8 +123,8 @@ public sealed interface Change {
             case DrainNode c -> "drain node " + c.node();
             case RemoveNode c -> "remove node " + c.node() + (c.checkedAt() == RemoveNode.FORCED ? " by force" : "");
             case RestoreNode c -> "restore node " + c.node();
-            case IssueKey c -> "issue key " + KeyRank.epoch(c.key().enrolment().rank()) + " to node "
-                    + c.key().enrolment().node();
+            case IssueKey c -> "issue key " + KeyRank.epoch(c.key().keyCertificate().rank()) + " to node "
+                    + c.key().keyCertificate().node();
             case RetireKeys c -> "revoke the keys of node " + c.node() + " before epoch " + KeyRank.epoch(c.floor());
             case PublishAuthority c -> "publish authority " + c.authority().epoch();
             case RetireAuthorities c -> "retire the authorities before " + c.floor();

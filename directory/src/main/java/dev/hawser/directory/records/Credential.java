@@ -54,6 +54,6 @@ public record Credential(long id, long check, Access access, Set<String> tenants
 
     public static Credential read(WireReader in) {
         return new Credential(in.i64(), in.i64(), in.choice(Access.ALL),
-                Set.copyOf(in.list(Order.MAX_CHANGES, WireReader::string)), in.string());
+                Set.copyOf(in.list(SignedCommand.MAX_CHANGES, WireReader::string)), in.string());
     }
 }

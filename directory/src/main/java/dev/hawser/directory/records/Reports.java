@@ -39,7 +39,7 @@ public final class Reports {
     public static List<Integer> subjectOf(byte[] record) {
         return switch (DirectoryRecord.decode(record)) {
             case DirectoryRecord.Settled(Checkpoint proof) ->
-                List.of(0, proof.claim().shard(), proof.claim().generation());
+                List.of(0, proof.body().shard(), proof.body().generation());
             case DirectoryRecord.Absence report -> List.of(1, report.reporter().node(), report.node());
             case DirectoryRecord.KeyInUse(Seal seal) -> List.of(2, seal.node());
             case DirectoryRecord.Certified(HeadCertificate signed) -> List.of(3, (int) signed.head().version());

@@ -1,8 +1,8 @@
 package dev.hawser.directory.topology;
 
 import dev.hawser.api.KeyRank;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.wire.WireReader;
@@ -25,13 +25,13 @@ public record AuthorityKey(int epoch, VerifyingKey key, byte[] certificate, byte
     public static AuthorityKey next(Hash cluster, SigningKey predecessor, int epoch, VerifyingKey key,
             byte[] certificate, byte[] crossCertificate) {
         return new AuthorityKey(epoch, key, certificate, crossCertificate,
-                Enrolment.issue(cluster, predecessor, 0, KeyRank.of(epoch, 0), key).signature());
+                KeyCertificate.issue(cluster, predecessor, 0, KeyRank.of(epoch, 0), key).signature());
     }
 
     /** The previous authority's word that this one follows it, as an enrolment of node 0. Null for epoch 0. */
-    public @Nullable Enrolment succession() {
+    public @Nullable KeyCertificate succession() {
         return endorsement.length == SigningKey.SIGNATURE_BYTES
-                ? new Enrolment(0, KeyRank.of(epoch, 0), key, endorsement)
+                ? new KeyCertificate(0, KeyRank.of(epoch, 0), key, endorsement)
                 : null;
     }
 

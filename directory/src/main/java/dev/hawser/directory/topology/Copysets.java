@@ -34,14 +34,14 @@ final class Copysets {
     static List<List<Integer>> place(List<NodeSpec> nodes, int shards, int replicas, int setsPerNode) {
         Copysets copysets = new Copysets(nodes, replicas);
         List<List<List<Integer>>> rounds = IntStream.range(0, setsPerNode).mapToObj(copysets::pools).toList();
-        Succession succession = new Succession(nodes.size());
+        LeaderPreference leaderPreference = new LeaderPreference(nodes.size());
         List<List<Integer>> placed = new ArrayList<>();
         List<Integer> previous = List.of();
         int[][] roundLoads = new int[setsPerNode][nodes.size() + 1];
         for (int shard = 0; shard < shards; shard++) {
             int round = shard % setsPerNode;
             previous = copysets.take(rounds.get(round), roundLoads[round], previous);
-            placed.add(succession.rank(previous));
+            placed.add(leaderPreference.rank(previous));
         }
         return placed;
     }

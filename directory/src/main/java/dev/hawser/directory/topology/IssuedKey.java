@@ -1,6 +1,6 @@
 package dev.hawser.directory.topology;
 
-import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.List;
  *
  * @param certificates its TLS chain in DER, leaf first
  */
-public record IssuedKey(Enrolment enrolment, List<byte[]> certificates) {
+public record IssuedKey(KeyCertificate keyCertificate, List<byte[]> certificates) {
     public long rank() {
-        return enrolment.rank();
+        return keyCertificate.rank();
     }
 
     public byte[] encode() {
@@ -26,11 +26,11 @@ public record IssuedKey(Enrolment enrolment, List<byte[]> certificates) {
     }
 
     public void write(WireWriter out) {
-        enrolment.write(out);
+        keyCertificate.write(out);
         out.list(certificates, (certificate, to) -> to.bytes(certificate));
     }
 
     public static IssuedKey read(WireReader in) {
-        return new IssuedKey(Enrolment.read(in), in.list(1024, WireReader::bytes));
+        return new IssuedKey(KeyCertificate.read(in), in.list(1024, WireReader::bytes));
     }
 }

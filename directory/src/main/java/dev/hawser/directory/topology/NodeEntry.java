@@ -33,7 +33,7 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
 
     /** The highest rank that the directory knows this node to have or to have been offered. */
     public long newestRank() {
-        return issued == null ? keyFloor : Math.max(keyFloor, issued.enrolment().rank());
+        return issued == null ? keyFloor : Math.max(keyFloor, issued.keyCertificate().rank());
     }
 
     /** An epoch above all of this node's so far, so that a key with it is not retired whichever authority enrols it. */

@@ -1,7 +1,7 @@
 package dev.hawser.engine.directory;
 
 import dev.hawser.directory.Directory;
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Rejection;
@@ -27,7 +27,7 @@ public final class DirectorySync {
 
     private final Loop loop;
     private final Flusher flusher;
-    private final Liveness liveness;
+    private final FailureDetector failureDetector;
     private final Consumer<Set<Integer>> onAdvance;
     /** The note that holds each delta, by the delta's last index. */
     private final NavigableMap<Long, Integer> notes = new TreeMap<>();
@@ -36,16 +36,17 @@ public final class DirectorySync {
     private boolean pulling;
     private int turn;
 
-    public DirectorySync(Loop loop, Flusher flusher, Liveness liveness, Consumer<Set<Integer>> onAdvance) {
+    public DirectorySync(Loop loop, Flusher flusher, FailureDetector failureDetector,
+            Consumer<Set<Integer>> onAdvance) {
         this.loop = loop;
         this.flusher = flusher;
-        this.liveness = liveness;
+        this.failureDetector = failureDetector;
         this.onAdvance = onAdvance;
     }
 
     /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
     public void replay() {
-        for (int note = 0; note < loop.store.noteCount(); note++) {
+        for (int note = 0; note < loop.store.directoryRecordCount(); note++) {
             Delta delta = read(note);
             if (delta != null && loop.directory.apply(delta).advanced()) {
                 notes.put(loop.directory.version(), note);
@@ -54,7 +55,7 @@ public final class DirectorySync {
     }
 
     private @Nullable Delta read(int note) {
-        byte[] bytes = loop.store.note(note);
+        byte[] bytes = loop.store.directoryRecord(note);
         return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
     }
 
@@ -72,15 +73,16 @@ public final class DirectorySync {
             if (applied.advanced()) {
                 WireWriter out = new WireWriter();
                 deltas.get(i).write(out);
-                notes.put(loop.directory.version(), loop.store.noteCount());
-                loop.store.addNote(out.toBytes());
+                notes.put(loop.directory.version(), loop.store.directoryRecordCount());
+                loop.store.addDirectoryRecord(out.toBytes());
                 changed.addAll(applied.changedShards());
             }
         }
         if (loop.directory.version() > before) {
             pulling = false;
             onAdvance.accept(changed);
-            liveness.peers(_ -> true).forEach(peer -> flusher.send(peer, new Message.Pull(loop.directory.version())));
+            failureDetector.peers(_ -> true)
+                    .forEach(peer -> flusher.send(peer, new Message.Pull(loop.directory.version())));
         }
         return rejection;
     }
@@ -88,7 +90,7 @@ public final class DirectorySync {
     /** A small order, such as a removal, can take long to apply. Sent on first, it is applied everywhere at once. */
     private void passOn(Delta delta) {
         if (delta.weight() <= PUSH_BYTES && loop.directory.isNext(delta)) {
-            liveness.peers(_ -> true).forEach(peer -> flusher.sendNow(peer, new Message.Deltas(List.of(delta))));
+            failureDetector.peers(_ -> true).forEach(peer -> flusher.sendNow(peer, new Message.Deltas(List.of(delta))));
         }
     }
 
@@ -124,7 +126,8 @@ public final class DirectorySync {
             pulling = false;
         }
         if (!pulling) {
-            List<Integer> ahead = liveness.peers(pulse -> pulse.directoryVersion() > loop.directory.version());
+            List<Integer> ahead = failureDetector
+                    .peers(heartbeat -> heartbeat.directoryVersion() > loop.directory.version());
             if (!ahead.isEmpty()) {
                 pull(ahead.get(Math.floorMod(turn++, ahead.size())));
             }

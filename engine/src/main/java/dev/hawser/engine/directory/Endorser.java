@@ -10,14 +10,14 @@ import dev.hawser.protocol.trust.DirectoryHead;
 public final class Endorser {
     private final Loop loop;
     private final Flusher flusher;
-    private final DirectoryDesk desk;
+    private final DirectoryWriter directoryWriter;
     private long endorsed = -1;
     private long repeatAt;
 
-    public Endorser(Loop loop, Flusher flusher, DirectoryDesk desk) {
+    public Endorser(Loop loop, Flusher flusher, DirectoryWriter directoryWriter) {
         this.loop = loop;
         this.flusher = flusher;
-        this.desk = desk;
+        this.directoryWriter = directoryWriter;
     }
 
     public void review() {
@@ -28,7 +28,7 @@ public final class Endorser {
             endorsed = head.version();
             repeatAt = loop.now() + loop.settings.failureNanos() / 2;
             flusher.seal(head.digest(loop.cluster()),
-                    seal -> loop.later(() -> desk.report(Endorsements.report(head, seal))));
+                    seal -> loop.later(() -> directoryWriter.report(Endorsements.report(head, seal))));
         }
     }
 }

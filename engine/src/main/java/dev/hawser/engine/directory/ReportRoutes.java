@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses a report's next step towards the directory's leader. Pulses give the shortest way that works, but one node
- * that understates its distance draws the reports of all around it. So some also go by a map that no node can bend.
+ * Chooses a report's next step towards the directory's leader. Heartbeats give the shortest way that works, but one
+ * node that understates its distance draws the reports of all around it. So some also go by a map that no node can
+ * bend.
  */
 final class ReportRoutes {
     private static final int BY_MAP_ONE_IN = 3;
@@ -33,15 +34,15 @@ final class ReportRoutes {
     }
 
     /** Returns 0 if there is no way. */
-    int nextByPulses() {
-        int hops = shards.liveness.directoryHops();
-        return anyOf(shards.liveness.peers(pulse -> pulse.directoryHops() < hops));
+    int nextByHeartbeats() {
+        int hops = shards.failureDetector.directoryHops();
+        return anyOf(shards.failureDetector.peers(heartbeat -> heartbeat.directoryHops() < hops));
     }
 
     /** Returns 0 if there is no way. The directory's members know their leader by its term's proof. */
     int nextByMap() {
         HostedShard directory = shards.get(Shards.DIRECTORY);
-        List<Integer> peers = shards.liveness.peers(_ -> true);
+        List<Integer> peers = shards.failureDetector.peers(_ -> true);
         if (directory != null && peers.contains(directory.replica.leader())) {
             return directory.replica.leader();
         }

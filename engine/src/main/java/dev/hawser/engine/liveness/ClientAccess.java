@@ -31,15 +31,15 @@ public final class ClientAccess {
         return found.getOrDefault(node, ProbeResult.NONE);
     }
 
-    /** Takes the peers' recent pulses, and returns whether this node should stand aside. */
-    boolean review(@Nullable Pulse[] pulses) {
+    /** Takes the peers' recent heartbeats, and returns whether this node should stand aside. */
+    boolean review(@Nullable Heartbeat[] heartbeats) {
         int witnesses = 0;
         int silent = 0;
-        for (int node = 0; node < pulses.length; node++) {
-            Pulse pulse = pulses[node];
+        for (int node = 0; node < heartbeats.length; node++) {
+            Heartbeat heartbeat = heartbeats[node];
             ProbeResult result = node == loop.self()
                     ? foundAt(node)
-                    : pulse == null ? ProbeResult.NONE : pulse.yourClientPort();
+                    : heartbeat == null ? ProbeResult.NONE : heartbeat.yourClientPort();
             witnesses += result == ProbeResult.NONE ? 0 : 1;
             silent += result == ProbeResult.SILENT ? 1 : 0;
         }

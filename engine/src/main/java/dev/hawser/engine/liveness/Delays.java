@@ -2,7 +2,7 @@ package dev.hawser.engine.liveness;
 
 import java.util.Arrays;
 
-/** The last few seconds of one wait, sampled once a pulse. */
+/** The last few seconds of one wait, sampled once a heartbeat. */
 final class Delays {
     private final long[] samples = new long[32];
     private int next;

@@ -1,9 +1,9 @@
 package dev.hawser.engine.loop;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
-import dev.hawser.peer.message.Parcel;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -25,7 +25,7 @@ public final class Flusher {
 
     private static final class Outgoing {
         final int node;
-        List<Parcel> messages = new ArrayList<>();
+        List<EncodedMessage> messages = new ArrayList<>();
         int bytes;
         boolean hadRoom;
 
@@ -43,7 +43,7 @@ public final class Flusher {
     private List<Runnable> afterSync = new ArrayList<>();
     private IntStream.Builder syncing = IntStream.builder();
     private final WireWriter scratch = new WireWriter();
-    private @Nullable Parcel lastSent;
+    private @Nullable EncodedMessage lastSent;
     private boolean unsent;
     private long syncedAt;
     private long statementsSealed;
@@ -96,7 +96,7 @@ public final class Flusher {
         }
         // A replica says the same to each of its peers in turn.
         if (lastSent == null || !lastSent.holds(message)) {
-            lastSent = Parcel.of(message, scratch);
+            lastSent = EncodedMessage.of(message, scratch);
         }
         to.messages.add(lastSent);
         to.bytes += bytes;
@@ -107,7 +107,7 @@ public final class Flusher {
         return switch (message) {
             case Message.Ack _,Message.Probe _ -> 80;
             case Message.Append append -> append.entryWeight();
-            case Message.Copy _,Message.Deltas _ -> FRAME_BYTES;
+            case Message.RepairResponse _,Message.Deltas _ -> FRAME_BYTES;
             default -> 2048;
         };
     }
@@ -144,7 +144,7 @@ public final class Flusher {
     }
 
     /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
-    public void speak() {
+    public void sealAndSend() {
         while (!flushing.isEmpty()) {
             List<Replica> due = flushing;
             flushing = new ArrayList<>();

@@ -32,7 +32,7 @@ public final class Loop {
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<String> alarms = new ArrayDeque<>();
     /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
-    private volatile boolean gathering;
+    private volatile boolean lingering;
     private final AtomicBoolean failedRequest = new AtomicBoolean();
     private long now;
 
@@ -66,7 +66,7 @@ public final class Loop {
     /** Hands a task to the loop, from any thread. */
     public void post(Runnable task) {
         inbox.add(task);
-        if (!gathering) {
+        if (!lingering) {
             platform.wake();
         }
     }
@@ -108,12 +108,12 @@ public final class Loop {
         int replicas = 0;
         for (Runnable task; replicas < Prefetch.WINDOW && (task = inbox.poll()) != null;) {
             taken.add(task);
-            replicas += task instanceof Errand errand ? errand.shards().length : 1;
+            replicas += task instanceof ShardTask shardTask ? shardTask.shards().length : 1;
         }
         for (Runnable task : taken) {
-            if (task instanceof Errand errand) {
-                prefetch.load(errand.parts());
-                for (int shard : errand.shards()) {
+            if (task instanceof ShardTask shardTask) {
+                prefetch.load(shardTask.parts());
+                for (int shard : shardTask.shards()) {
                     prefetch.want(shard);
                 }
             }
@@ -129,8 +129,8 @@ public final class Loop {
     }
 
     /** Says whether arrivals need to wake the loop, and returns whether any are waiting. */
-    public boolean rest(boolean gather) {
-        gathering = gather;
+    public boolean rest(boolean linger) {
+        lingering = linger;
         return !inbox.isEmpty() || !taken.isEmpty();
     }
 

@@ -1,7 +1,7 @@
 package dev.hawser.engine.loop;
 
 import dev.hawser.api.pools.Payer;
-import dev.hawser.peer.message.Parcel;
+import dev.hawser.peer.message.EncodedMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -28,8 +28,11 @@ public interface Platform {
         offload(true, task);
     }
 
-    /** Encodes a frame with {@link Parcel#writeFrame}, off the event loop, and sends it; drops it if there is no link. */
-    void send(int node, List<Parcel> frame);
+    /**
+     * Encodes a frame with {@link EncodedMessage#writeFrame}, off the event loop, and sends it; drops it if there is no
+     * link.
+     */
+    void send(int node, List<EncodedMessage> frame);
 
     /** Whether the link to a node is up and has room for more entries. */
     boolean hasRoom(int node);

@@ -10,14 +10,15 @@ import java.util.concurrent.TimeUnit;
  * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
  * @param tailBytes the heap that one peer's uncommitted entries may take
- * @param maxGatherMicros the longest pause between flushes
+ * @param maxLingerMicros the longest pause between flushes
  * @param busyRate the entries a second at which that pause is reached
- * @param frugal whether a flush syncs first and then seals and sends, so that one frame carries both entries and acks.
+ * @param syncBeforeSend whether a flush syncs first and then seals and sends, so that one frame carries both entries
+ *     and acks.
  *        Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
  */
 public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long tailBytes,
-        long maxGatherMicros,
-        long busyRate, boolean frugal) {
+        long maxLingerMicros,
+        long busyRate, boolean syncBeforeSend) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
@@ -35,12 +36,12 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
             return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes, 1200, busyRate, false);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
-        long gatherMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
+        long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes,
-                gatherMicros, (long) (500 * cores) + 1, true);
+                lingerMicros, (long) (500 * cores) + 1, true);
     }
 
-    public long pulseMillis() {
+    public long heartbeatMillis() {
         return failureMillis / 6;
     }
 

@@ -1,11 +1,11 @@
 package dev.hawser.engine.replicas;
 
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 8;
 
     /** {@code after} is the time of the entry before, if this goes on from another load, and otherwise 0. */
-    record Load(int shard, long from, long pastTerm, Consumer<List<Run>> then, long after, long number) {}
+    record Load(int shard, long from, long pastTerm, Consumer<List<SealedBatch>> then, long after, long number) {}
 
     private static final class Lane {
         final TreeSet<Load> loads = new TreeSet<>(
@@ -60,18 +60,18 @@ public final class CatchUp {
         reader = new CatchUpReader(loop, repairs);
     }
 
-    void load(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
+    void load(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then) {
         lanes.computeIfAbsent(node, _ -> new Lane()).loads
                 .add(new Load(shard, from, pastTerm, then, deliveredThrough, loadCount++));
     }
 
     /** Starts what the links have room for, and returns whether anything still waits for room. */
-    public boolean pump(Liveness liveness, boolean idle) {
+    public boolean pump(FailureDetector failureDetector, boolean idle) {
         int mostTasks = idle ? IDLE_TASKS_PER_PEER : BUSY_TASKS_PER_PEER;
         boolean waiting = false;
         for (Map.Entry<Integer, Lane> entry : lanes.entrySet()) {
             Lane lane = entry.getValue();
-            while (!lane.loads.isEmpty() && !liveness.reachable(entry.getKey())) {
+            while (!lane.loads.isEmpty() && !failureDetector.reachable(entry.getKey())) {
                 lane.loads.removeFirst().then.accept(List.of());
             }
             if (!lane.probes.isEmpty()) {
@@ -115,11 +115,11 @@ public final class CatchUp {
         });
     }
 
-    private void deliver(Load load, List<Run> runs) {
-        deliveredThrough = !runs.isEmpty() && runs.getLast().last().body() instanceof Batch last
+    private void deliver(Load load, List<SealedBatch> batches) {
+        deliveredThrough = !batches.isEmpty() && batches.getLast().last().body() instanceof EventBatch last
                 ? last.timeMillis()
                 : load.after;
-        load.then.accept(runs);
+        load.then.accept(batches);
         deliveredThrough = 0;
     }
 }

@@ -2,7 +2,7 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,34 +27,34 @@ final class CatchUpReader {
     }
 
     /** A batch for each of the first few loads: as many as make one task worth its hand-off. */
-    List<List<Run>> read(List<CatchUp.Load> loads, int mostRuns) {
-        List<List<Run>> batches = new ArrayList<>();
+    List<List<SealedBatch>> read(List<CatchUp.Load> loads, int mostRuns) {
+        List<List<SealedBatch>> batches = new ArrayList<>();
         long bytes = 0;
         long runs = 0;
         while (batches.size() < loads.size() && Math.max(bytes, runs * LEAST_RUN_BYTES) < BATCH_BYTES) {
             batches.add(read(loads.get(batches.size()), mostRuns, loads.size() == 1 ? LONE_BATCH_BYTES : BATCH_BYTES));
-            bytes += batches.getLast().stream().mapToLong(Run::weight).sum();
+            bytes += batches.getLast().stream().mapToLong(SealedBatch::weight).sum();
             runs += batches.getLast().size();
         }
         loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, bytes);
         return batches;
     }
 
-    private List<Run> read(CatchUp.Load load, int mostRuns, int mostBytes) {
-        List<Run> runs = new ArrayList<>();
+    private List<SealedBatch> read(CatchUp.Load load, int mostRuns, int mostBytes) {
+        List<SealedBatch> batches = new ArrayList<>();
         try {
             int bytes = 0;
-            for (Run run = loop.store.run(load.shard(), load.from()); run != null;) {
-                runs.add(run);
-                bytes += run.weight();
-                boolean enough = run.last().term() > load.pastTerm()
-                        ? bytes >= mostBytes || runs.size() >= mostRuns
+            for (SealedBatch batch = loop.store.run(load.shard(), load.from()); batch != null;) {
+                batches.add(batch);
+                bytes += batch.weight();
+                boolean enough = batch.last().term() > load.pastTerm()
+                        ? bytes >= mostBytes || batches.size() >= mostRuns
                         : bytes >= MAX_BATCH_BYTES;
-                run = enough ? null : loop.store.run(load.shard(), run.last().index() + 1);
+                batch = enough ? null : loop.store.run(load.shard(), batch.last().index() + 1);
             }
         } catch (DamagedException damage) {
             repairs.found(damage);
         }
-        return runs;
+        return batches;
     }
 }

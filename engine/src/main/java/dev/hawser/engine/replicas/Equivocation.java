@@ -1,7 +1,7 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.WireWriter;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
 final class Equivocation {
     private Equivocation() {}
 
-    /** {@code run} differs at {@code index} from what this node holds. */
-    static void report(Loop loop, Run run, long index) {
-        loop.<@Nullable Run>offload(() -> Repairs.runIfSound(loop.store, run.shard(), index),
-                held -> loop.alarm("node " + run.seal().node() + " signed two entries for shard " + run.shard()
-                        + ", term " + run.first().term() + ", index " + index
-                        + "; run `hawser keys revoke` for it. Evidence: " + evidence(run) + " " + evidence(held)));
+    /** {@code batch} differs at {@code index} from what this node holds. */
+    static void report(Loop loop, SealedBatch batch, long index) {
+        loop.<@Nullable SealedBatch>offload(() -> Repairs.runIfSound(loop.store, batch.shard(), index),
+                held -> loop.alarm("node " + batch.seal().node() + " signed two entries for shard " + batch.shard()
+                        + ", term " + batch.first().term() + ", index " + index
+                        + "; run `hawser keys revoke` for it. Evidence: " + evidence(batch) + " " + evidence(held)));
     }
 
     /** A run's headers and seal prove what was signed, and show none of a tenant's data. */
-    private static String evidence(@Nullable Run run) {
+    private static String evidence(@Nullable SealedBatch run) {
         if (run == null) {
             return "(unreadable)";
         }

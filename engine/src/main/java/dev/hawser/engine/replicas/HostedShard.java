@@ -10,10 +10,10 @@ import dev.hawser.engine.loop.Prefetch;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ public final class HostedShard implements Observer, Prefetch.Target {
         /** Whether something waits for a change that has already happened. */
         boolean waitInVain();
 
-        void listParts(List<Object> parts);
+        void addPrefetchTargets(List<Object> parts);
     }
 
     private record CommitWait(long index, Waits.Wait pause) {}
@@ -64,12 +64,12 @@ public final class HostedShard implements Observer, Prefetch.Target {
     private boolean leading;
     private Object[] parts = {};
 
-    HostedShard(int id, ShardSet set, SavedReplica saved, long nonce,
+    HostedShard(int id, ShardSet set, SavedReplica saved, long incarnationId,
             Function<HostedShard, Listener> listeners) {
         this.id = id;
         this.set = set;
         loop = set.loop;
-        replica = new Replica(id, set.host, this, saved, nonce);
+        replica = new Replica(id, set.host, this, saved, incarnationId);
         listener = listeners.apply(this);
         committed = saved.committed().index();
         firstCommit = committed;
@@ -85,9 +85,9 @@ public final class HostedShard implements Observer, Prefetch.Target {
     @SuppressWarnings("ReferenceEquality")
     private void relistParts() {
         List<Object> now = new ArrayList<>(parts.length);
-        replica.listParts(now);
+        replica.addPrefetchTargets(now);
         if (leading) {
-            listener.listParts(now);
+            listener.addPrefetchTargets(now);
         }
         boolean same = now.size() == parts.length;
         for (int i = 0; same && i < parts.length; i++) {
@@ -113,7 +113,7 @@ public final class HostedShard implements Observer, Prefetch.Target {
         int leader = ledBy;
         return leader == 0 || dropped
                 ? null
-                : new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + Diagnosis.name(id), leader,
+                : new Reply.Failure(ErrorCode.MISROUTED, "another node leads " + ReplicaDiagnosis.name(id), leader,
                         loop.directory.version());
     }
 
@@ -161,9 +161,9 @@ public final class HostedShard implements Observer, Prefetch.Target {
     }
 
     /** Waits until this replica has committed everything that was committed anywhere before now. */
-    public void awaitFresh(long deadline, Runnable woken, Runnable expired) {
+    public void awaitQuorumRead(long deadline, Runnable woken, Runnable expired) {
         Waits.Wait wait = set.waits.until(deadline, woken, expired);
-        replica.whenFresh(() -> loop.later(wait::wake));
+        replica.afterQuorumRead(() -> loop.later(wait::wake));
     }
 
     @Override
@@ -176,9 +176,9 @@ public final class HostedShard implements Observer, Prefetch.Target {
                 set.leadershipChanged(id, leading);
             }
             if (answering) {
-                set.becameSure();
+                set.becameRecovered();
             }
-            set.timers.stir(id);
+            set.timers.markDue(id);
             loop.later(listener::onChange);
         }
     }
@@ -211,8 +211,8 @@ public final class HostedShard implements Observer, Prefetch.Target {
     }
 
     @Override
-    public void equivocated(Run run, long index) {
-        Equivocation.report(loop, run, index);
+    public void equivocated(SealedBatch batch, long index) {
+        Equivocation.report(loop, batch, index);
     }
 
     @Override
@@ -222,12 +222,12 @@ public final class HostedShard implements Observer, Prefetch.Target {
 
     /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
     public Reply.Failure refusal() {
-        if (dropped || (replica.voice().standing() == Standing.SURE && !answering)) {
+        if (dropped || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !answering)) {
             return set.misrouted(id);
         }
-        String trouble = Diagnosis.of(replica, set.liveness);
+        String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
         return new Reply.Failure(ErrorCode.UNAVAILABLE,
-                trouble.isEmpty() ? Diagnosis.name(id) + " did not hear from a majority in time" : trouble,
+                trouble.isEmpty() ? ReplicaDiagnosis.name(id) + " did not hear from a majority in time" : trouble,
                 otherLeader(), 0);
     }
 
@@ -248,7 +248,7 @@ public final class HostedShard implements Observer, Prefetch.Target {
     private void onceCommitted(long index, CompletableFuture<?> result, Consumer<Position> then) {
         Runnable refuse = () -> refuse(result);
         Runnable give = () -> {
-            Position position = dropped ? null : replica.chain().position(index == 0 ? committed : index);
+            Position position = dropped ? null : replica.log().position(index == 0 ? committed : index);
             if (position == null) {
                 refuse.run();
             } else {
@@ -259,7 +259,7 @@ public final class HostedShard implements Observer, Prefetch.Target {
         if (!answering) {
             refuse.run();
         } else if (index == 0) {
-            awaitFresh(deadline, give, refuse);
+            awaitQuorumRead(deadline, give, refuse);
         } else if (index > committed) {
             awaitCommit(index, deadline, give, refuse);
         } else {
@@ -268,6 +268,6 @@ public final class HostedShard implements Observer, Prefetch.Target {
     }
 
     private void refuse(CompletableFuture<?> result) {
-        result.completeExceptionally(new RefusedException(refusal()));
+        result.completeExceptionally(new RequestRefusedException(refusal()));
     }
 }

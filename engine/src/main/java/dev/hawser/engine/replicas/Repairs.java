@@ -1,15 +1,15 @@
 package dev.hawser.engine.replicas;
 
-import dev.hawser.consensus.Chain;
+import dev.hawser.consensus.RaftLog;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.LinkedHashMap;
@@ -74,20 +74,20 @@ public final class Repairs {
         if (shard == null || !shard.replica.leads()) {
             return;
         }
-        Chain chain = shard.replica.chain();
-        if (place.index > shard.committed() && place.index <= chain.last().index()) {
-            long before = chain.beforeRunOf(place.index);
-            loop.<@Nullable Run>offload(() -> runIfSound(loop.store, place.shard, before), kept -> {
+        RaftLog log = shard.replica.log();
+        if (place.index > shard.committed() && place.index <= log.last().index()) {
+            long before = log.beforeRunOf(place.index);
+            loop.<@Nullable SealedBatch>offload(() -> runIfSound(loop.store, place.shard, before), kept -> {
                 if (!shard.isDropped() && shard.replica.leads()
-                        && (kept == null ? before == 0 : chain.holds(kept.last().position()))) {
-                    shard.replica.loseEntriesAfter(before, kept == null ? null : kept.tip());
+                        && (kept == null ? before == 0 : log.holds(kept.last().position()))) {
+                    shard.replica.loseEntriesAfter(before, kept == null ? null : kept.signedHead());
                 }
             });
         }
     }
 
     /** Asks for no repair. */
-    static @Nullable Run runIfSound(Store store, int shard, long index) {
+    static @Nullable SealedBatch runIfSound(Store store, int shard, long index) {
         try {
             return store.run(shard, index);
         } catch (DamagedException e) {
@@ -100,70 +100,72 @@ public final class Repairs {
         List<Integer> others = Objects.requireNonNull(loop.directory.voters(place.shard, generation)).stream()
                 .filter(node -> node != loop.self()).toList();
         if (!others.isEmpty()) {
-            flusher.send(others.get(turn % others.size()), new Message.Fetch(place.shard, place.index));
+            flusher.send(others.get(turn % others.size()), new Message.RepairRequest(place.shard, place.index));
         }
     }
 
-    void onFetch(int from, Message.Fetch fetch) {
-        if (serving == MAX_SERVING || fetch.index() == 0 || !loop.platform.hasRoom(from)) {
+    void onRepairRequest(int from, Message.RepairRequest repairRequest) {
+        if (serving == MAX_SERVING || repairRequest.index() == 0 || !loop.platform.hasRoom(from)) {
             return;
         }
         serving++;
-        loop.<@Nullable Run>offload(() -> read(fetch), run -> {
+        loop.<@Nullable SealedBatch>offload(() -> read(repairRequest), batch -> {
             serving--;
-            if (run != null) {
-                flusher.send(from, new Message.Copy(fetch.shard(), run));
+            if (batch != null) {
+                flusher.send(from, new Message.RepairResponse(repairRequest.shard(), batch));
             }
         });
     }
 
-    private @Nullable Run read(Message.Fetch fetch) {
+    private @Nullable SealedBatch read(Message.RepairRequest repairRequest) {
         try {
-            return loop.store.run(fetch.shard(), fetch.index());
+            return loop.store.run(repairRequest.shard(), repairRequest.index());
         } catch (DamagedException damage) {
             found(damage);
             return null;
         }
     }
 
-    void onCopy(int from, Run run) {
-        Predicate<Place> covered = place -> place.shard == run.shard() && place.index >= run.first().index()
-                && place.index <= run.last().index();
+    void onRepairResponse(int from, SealedBatch batch) {
+        Predicate<Place> covered = place -> place.shard == batch.shard() && place.index >= batch.first().index()
+                && place.index <= batch.last().index();
         if (wanted.keySet().stream().noneMatch(covered) || serving == MAX_SERVING) {
             return;
         }
         serving++;
-        loop.offload(() -> leaderOf(run), leader -> {
+        loop.offload(() -> leaderOf(batch), leader -> {
             serving--;
             if (leader == 0) {
                 return;
             }
             // The hashes do not cover the seal, and a run under any other node's could never be sent on or audited.
-            if (run.seal().node() != leader) {
+            if (batch.seal().node() != leader) {
                 loop.counters.rejections().count(from, Rejection.NOT_LEADER);
-            } else if (!loop.store.repair(run)) {
+            } else if (!loop.store.repair(batch)) {
                 loop.counters.rejections().count(from, Rejection.CONFLICT);
             } else if (wanted.keySet().removeIf(covered)) {
-                loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, run.entries().size());
+                loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, batch.entries().size());
             }
         });
     }
 
     /** Who led the run's term, as the first entry of that term in this log says; 0 if that cannot be read. */
-    private int leaderOf(Run run) {
+    private int leaderOf(SealedBatch batch) {
         try {
             long opening = 1;
-            for (long end = run.first().index(); opening < end;) {
+            for (long end = batch.first().index(); opening < end;) {
                 long middle = (opening + end) >>> 1;
-                Store.Slot slot = loop.store.slot(run.shard(), middle);
-                if (slot != null && slot.position().term() < run.first().term()) {
+                Store.Slot slot = loop.store.slot(batch.shard(), middle);
+                if (slot != null && slot.position().term() < batch.first().term()) {
                     opening = middle + 1;
                 } else {
                     end = middle;
                 }
             }
-            Entry entry = opening == run.first().index() ? run.first() : loop.store.entry(run.shard(), opening);
-            return entry != null && entry.body() instanceof Control control ? control.proof().ballot().candidate() : 0;
+            Entry entry = opening == batch.first().index() ? batch.first() : loop.store.entry(batch.shard(), opening);
+            return entry != null && entry.body() instanceof ControlEntry controlEntry
+                    ? controlEntry.proof().ballot().candidate()
+                    : 0;
         } catch (DamagedException damage) {
             found(damage);
             return 0;

@@ -6,21 +6,21 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.engine.flow.CampaignWindow;
-import dev.hawser.engine.flow.Throttle;
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.flow.ConcurrencyLimit;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.ProbeResult;
-import dev.hawser.engine.liveness.Pulse;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.loop.Pacer;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.storage.Store;
@@ -32,37 +32,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
-    private static final long CHORE_NANOS = 3_000_000;
+    private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
     /** A node that lags is handing its shards over, and their appends are slow until it has. */
-    private static final long LAGGING_CHORE_NANOS = CHORE_NANOS / 8;
+    private static final long LAGGING_BACKGROUND_CHANGE_NANOS = BACKGROUND_CHANGE_NANOS / 8;
     /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
     private static final int YIELDING = 8;
-    private static final int CHORES_AT_ONCE = 16;
+    private static final int BACKGROUND_CHANGES_AT_ONCE = 16;
 
     final CampaignWindow campaigns;
-    final Throttle throttle;
+    final ConcurrencyLimit concurrencyLimit;
 
     private final Loop loop;
     private final Flusher flusher;
-    private final Liveness liveness;
+    private final FailureDetector failureDetector;
     private final CatchUp catchUp;
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
-    private final Pacer pacer;
+    private final Linger linger;
     private final TailBudget tails;
-    private long nextChoreAt;
+    private long nextBackgroundChangeAt;
     private long copiedAt;
 
-    public ReplicaHost(Loop loop, Flusher flusher, Liveness liveness, CatchUp catchUp, Pacer pacer) {
-        this.pacer = pacer;
+    public ReplicaHost(Loop loop, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp, Linger linger) {
+        this.linger = linger;
         copiedAt = loop.now();
-        throttle = new Throttle(loop.settings, loop.now());
+        concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
         this.flusher = flusher;
-        this.liveness = liveness;
+        this.failureDetector = failureDetector;
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
-        nextChoreAt = loop.now();
+        nextBackgroundChangeAt = loop.now();
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
                 + " uncommitted entries than this node has room for. If its shards are down, start their other members"
                 + " or raise `memory` here; if not, suspect that node"));
@@ -87,7 +87,7 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public long keyRank() {
-        return flusher.signer().enrolment().rank();
+        return flusher.signer().keyCertificate().rank();
     }
 
     @Override
@@ -112,7 +112,7 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public long resendAfter() {
-        return liveness.congestion() ? timing.patience() : timing.retry();
+        return failureDetector.congestion() ? timing.patience() : timing.retry();
     }
 
     @Override
@@ -136,10 +136,10 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void append(Run run) {
-        loop.counters.add(Counters.Kind.ENTRIES_STORED, run.entries().size());
-        loop.counters.add(Counters.Kind.BYTES_STORED, run.weight());
-        loop.store.append(run);
+    public void append(SealedBatch batch) {
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, batch.entries().size());
+        loop.counters.add(Counters.Kind.BYTES_STORED, batch.weight());
+        loop.store.append(batch);
     }
 
     @Override
@@ -154,7 +154,7 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean isSwamped() {
-        return liveness.isSwamped();
+        return failureDetector.isSwamped();
     }
 
     @Override
@@ -163,8 +163,8 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void save(int shard, Promise promise) {
-        loop.store.save(shard, promise);
+    public void save(int shard, HardState hardState) {
+        loop.store.save(shard, hardState);
     }
 
     @Override
@@ -184,7 +184,7 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<Run>> then) {
+    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then) {
         catchUp.load(shard, node, from, pastTerm, then);
     }
 
@@ -194,18 +194,21 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean mayStartChore() {
-        long waited = Math.min(loop.now() - nextChoreAt, CHORES_AT_ONCE * CHORE_NANOS);
+    public boolean mayStartBackgroundChange() {
+        long waited = Math.min(loop.now() - nextBackgroundChangeAt,
+                BACKGROUND_CHANGES_AT_ONCE * BACKGROUND_CHANGE_NANOS);
         if (waited >= 0) {
-            nextChoreAt = loop.now() - waited + (prompt(self()) ? CHORE_NANOS : LAGGING_CHORE_NANOS);
+            nextBackgroundChangeAt = loop.now() - waited
+                    + (prompt(self()) ? BACKGROUND_CHANGE_NANOS : LAGGING_BACKGROUND_CHANGE_NANOS);
         }
         return waited >= 0;
     }
 
     @Override
     public boolean mayStartCopy() {
-        long gap = (long) (Math.min(1, 2 * pacer.load()) * timing.failure() / 3);
-        if (loop.now() - copiedAt < (throttle.appendsAreLate() ? YIELDING * gap : gap) || !mayStartChore()) {
+        long gap = (long) (Math.min(1, 2 * linger.load()) * timing.failure() / 3);
+        if (loop.now() - copiedAt < (concurrencyLimit.appendsAreLate() ? YIELDING * gap : gap)
+                || !mayStartBackgroundChange()) {
             return false;
         }
         copiedAt = loop.now();
@@ -214,62 +217,62 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean reachable(int node) {
-        return liveness.reachable(node);
+        return failureDetector.reachable(node);
     }
 
     @Override
     public boolean healthy(int node) {
-        return liveness.healthy(node);
+        return failureDetector.healthy(node);
     }
 
     @Override
     public boolean diskFull(int node) {
-        return liveness.diskFull(node);
+        return failureDetector.diskFull(node);
     }
 
     @Override
     public boolean serving(int node) {
-        Pulse pulse = liveness.of(node);
-        return pulse != null && !pulse.diskFull() && !pulse.standsAside() && liveness.healthy(node);
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat != null && !heartbeat.diskFull() && !heartbeat.standsAside() && failureDetector.healthy(node);
     }
 
     @Override
     public boolean probePending(int node) {
-        return liveness.clientAccess().foundAt(node) == ProbeResult.PENDING;
+        return failureDetector.clientAccess().foundAt(node) == ProbeResult.PENDING;
     }
 
     @Override
     public boolean prompt(int node) {
-        Pulse pulse = liveness.of(node);
-        return pulse != null && !pulse.lagging() && serving(node);
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat != null && !heartbeat.lagging() && serving(node);
     }
 
     @Override
     public boolean keepsUp(int node) {
-        Pulse pulse = liveness.of(node);
-        return pulse != null && !pulse.congested() && !pulse.diskFull() && liveness.healthy(node);
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat != null && !heartbeat.congested() && !heartbeat.diskFull() && failureDetector.healthy(node);
     }
 
     @Override
     public boolean hasTimeToSpare(int node) {
-        return liveness.hasTimeToSpare(node);
+        return failureDetector.hasTimeToSpare(node);
     }
 
     @Override
     public boolean leads(int node, int shard) {
-        Pulse pulse = liveness.of(node);
-        return pulse != null && pulse.led().get(Shards.ordinal(shard));
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat != null && heartbeat.led().get(Shards.ordinal(shard));
     }
 
     @Override
     public boolean hasDirectory(int node, long version) {
-        return liveness.hasSyncedDirectory(node, version);
+        return failureDetector.hasSyncedDirectory(node, version);
     }
 
     @Override
     public long boot(int node) {
-        Pulse pulse = liveness.of(node);
-        return pulse == null ? 0 : pulse.boot();
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat == null ? 0 : heartbeat.boot();
     }
 
     @Override
@@ -278,8 +281,9 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean vouched(int node, long nonce) {
+    public boolean vouched(int node, long incarnationId) {
         Vouch vouch = vouches.get(node);
-        return vouch != null && vouch.boot() == boot(node) && (nonce == vouch.boot() || nonce == vouch.nonce());
+        return vouch != null && vouch.boot() == boot(node)
+                && (incarnationId == vouch.boot() || incarnationId == vouch.incarnationId());
     }
 }

@@ -2,9 +2,9 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.flow.FairQueue;
-import dev.hawser.engine.flow.Throttle;
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
@@ -13,7 +13,7 @@ import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.HardState;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -29,31 +29,31 @@ public final class ShardSet {
     public final Loop loop;
     private final ShardTable hosted;
     private final Function<HostedShard, HostedShard.Listener> listeners;
-    public final Liveness liveness;
+    public final FailureDetector failureDetector;
     public final ReplicaHost host;
     public final Waits waits;
     public final Timers timers;
     public final Repairs repairs;
-    public final Throttle throttle;
+    public final ConcurrencyLimit concurrencyLimit;
     public final FairQueue fairQueue;
 
     private final BitSet led = new BitSet();
     private BitSet ledSnapshot = new BitSet();
     private Consumer<byte[]> reports = _ -> {};
     private Runnable directoryCommits = () -> {};
-    private volatile boolean anySure;
+    private volatile boolean anyRecovered;
 
-    public ShardSet(Loop loop, ShardTable hosted, Liveness liveness, ReplicaHost host, Repairs repairs,
+    public ShardSet(Loop loop, ShardTable hosted, FailureDetector failureDetector, ReplicaHost host, Repairs repairs,
             BiFunction<HostedShard, ShardSet, HostedShard.Listener> listeners) {
         this.loop = loop;
         this.hosted = hosted;
         this.listeners = shard -> listeners.apply(shard, this);
-        this.liveness = liveness;
+        this.failureDetector = failureDetector;
         this.host = host;
         this.repairs = repairs;
         waits = new Waits(loop);
-        throttle = host.throttle;
-        fairQueue = new FairQueue(loop::now, throttle::targetNanos, loop::later);
+        concurrencyLimit = host.concurrencyLimit;
+        fairQueue = new FairQueue(loop::now, concurrencyLimit::targetNanos, loop::later);
         timers = new Timers(loop, hosted);
     }
 
@@ -65,7 +65,7 @@ public final class ShardSet {
         for (int id : loop.directory.hostedShards(loop.self())) {
             if (get(id) == null) {
                 boolean founding = firstBoot && loop.directory.orderedGeneration(id) == 0;
-                addEmpty(id, founding ? Promise.FOUNDING : Promise.BLANK, boot);
+                addEmpty(id, founding ? HardState.FOUNDING : HardState.BLANK, boot);
             }
         }
         reconcile(all().stream().map(shard -> shard.id).toList());
@@ -75,13 +75,13 @@ public final class ShardSet {
         for (int id : new TreeSet<>(ids)) {
             HostedShard shard = get(id);
             if (loop.directory.hosts(id, loop.self())) {
-                timers.stir(id);
+                timers.markDue(id);
                 if (shard == null) {
-                    addEmpty(id, Promise.BLANK, loop.platform.random().nextLong());
+                    addEmpty(id, HardState.BLANK, loop.platform.random().nextLong());
                 }
             } else if (shard != null
-                    && shard.replica.chain().roster().target() <= loop.directory.orderedGeneration(id)) {
-                // A directory copy that is older than the replica's own roster is no reason to delete anything.
+                    && shard.replica.log().configuration().target() <= loop.directory.orderedGeneration(id)) {
+                // A directory copy that is older than the replica's own configuration is no reason to delete anything.
                 hosted.remove(shard);
                 shard.drop();
                 loop.store.drop(id);
@@ -89,13 +89,13 @@ public final class ShardSet {
         }
     }
 
-    private void addEmpty(int id, Promise promise, long nonce) {
-        loop.store.save(id, promise);
-        add(id, SavedReplica.empty(loop.cluster(), id, promise), nonce);
+    private void addEmpty(int id, HardState hardState, long incarnationId) {
+        loop.store.save(id, hardState);
+        add(id, SavedReplica.empty(loop.cluster(), id, hardState), incarnationId);
     }
 
-    private void add(int id, SavedReplica saved, long nonce) {
-        hosted.add(new HostedShard(id, this, saved, nonce, listeners));
+    private void add(int id, SavedReplica saved, long incarnationId) {
+        hosted.add(new HostedShard(id, this, saved, incarnationId, listeners));
     }
 
     /** From any thread. */
@@ -115,12 +115,12 @@ public final class ShardSet {
             return Rejection.MISROUTED;
         }
         return switch (message) {
-            case Message.Fetch fetch -> {
-                repairs.onFetch(verified.from().node(), fetch);
+            case Message.RepairRequest repairRequest -> {
+                repairs.onRepairRequest(verified.from().node(), repairRequest);
                 yield null;
             }
-            case Message.Copy copy -> {
-                repairs.onCopy(verified.from().node(), copy.run());
+            case Message.RepairResponse repairResponse -> {
+                repairs.onRepairResponse(verified.from().node(), repairResponse.batch());
                 yield null;
             }
             default -> shard.replica.receive(verified);
@@ -131,7 +131,7 @@ public final class ShardSet {
     public Reply.Failure misrouted(int id) {
         List<Integer> voters = loop.directory.voters(id, loop.directory.orderedGeneration(id));
         int hint = voters == null ? 0 : voters.stream().filter(node -> node != loop.self()).findFirst().orElse(0);
-        return new Reply.Failure(ErrorCode.MISROUTED, "this node does not serve " + Diagnosis.name(id), hint,
+        return new Reply.Failure(ErrorCode.MISROUTED, "this node does not serve " + ReplicaDiagnosis.name(id), hint,
                 loop.directory.version());
     }
 
@@ -151,13 +151,13 @@ public final class ShardSet {
         return ledSnapshot;
     }
 
-    void becameSure() {
-        anySure = true;
+    void becameRecovered() {
+        anyRecovered = true;
     }
 
     /** Once any replica is sure, this node's directory is no older than the cluster's was when this node started. */
-    public boolean anySure() {
-        return anySure;
+    public boolean anyRecovered() {
+        return anyRecovered;
     }
 
     void report(byte[] record) {

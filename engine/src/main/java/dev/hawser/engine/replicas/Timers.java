@@ -1,6 +1,6 @@
 package dev.hawser.engine.replicas;
 
-import dev.hawser.engine.liveness.Liveness;
+import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
 import java.util.BitSet;
@@ -10,59 +10,59 @@ import java.util.List;
  * Runs the replicas' timers. Looking at thousands of calm replicas would hold up appends for milliseconds, so they take
  * turns, and only one that is stirred or restless runs at every tick.
  */
-public final class Timers implements Liveness.Affected {
-    private static final int CALM_REPLICAS_PER_TICK = 512;
+public final class Timers implements FailureDetector.Affected {
+    private static final int IDLE_REPLICAS_PER_TICK = 512;
 
     private final Loop loop;
     private final ShardTable hosted;
     /** By ordinal. */
-    private final BitSet restless = new BitSet();
-    private long calmTurnAt;
+    private final BitSet due = new BitSet();
+    private long idleTurnAt;
     private int nextTurn;
-    private int firstRestless;
+    private int firstDue;
 
     Timers(Loop loop, ShardTable hosted) {
         this.loop = loop;
         this.hosted = hosted;
-        calmTurnAt = loop.now();
+        idleTurnAt = loop.now();
     }
 
     /** Returns whether an election wants the next tick soon. */
     public boolean tick() {
-        if (loop.now() - calmTurnAt >= 0) {
-            calmTurnAt = loop.now() + loop.settings.failureNanos() / 13;
+        if (loop.now() - idleTurnAt >= 0) {
+            idleTurnAt = loop.now() + loop.settings.failureNanos() / 13;
             List<HostedShard> all = hosted.all();
-            for (int i = Math.min(all.size(), CALM_REPLICAS_PER_TICK); i > 0; i--) {
+            for (int i = Math.min(all.size(), IDLE_REPLICAS_PER_TICK); i > 0; i--) {
                 nextTurn = (nextTurn + 1) % all.size();
-                stir(all.get(nextTurn).id);
+                markDue(all.get(nextTurn).id);
             }
         }
         // Those that go first get the places for elections and hand-overs, so the start moves round.
-        firstRestless = (firstRestless + CALM_REPLICAS_PER_TICK - 1) % hosted.ordinals();
-        tickRestless(firstRestless, hosted.ordinals());
-        tickRestless(0, firstRestless);
-        return !restless.isEmpty();
+        firstDue = (firstDue + IDLE_REPLICAS_PER_TICK - 1) % hosted.ordinals();
+        tickDue(firstDue, hosted.ordinals());
+        tickDue(0, firstDue);
+        return !due.isEmpty();
     }
 
-    private void tickRestless(int from, int to) {
-        int[] ids = restless.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray();
+    private void tickDue(int from, int to) {
+        int[] ids = due.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray();
         loop.prefetch.forEach(ids.length, i -> ids[i], i -> {
             HostedShard shard = hosted.get(ids[i]);
-            restless.clear(Shards.ordinal(ids[i]));
+            due.clear(Shards.ordinal(ids[i]));
             if (shard != null && shard.tick()) {
-                stir(ids[i]);
+                markDue(ids[i]);
             }
         });
     }
 
     /** Has a replica's timers run at the next tick. */
     @Override
-    public void stir(int id) {
-        restless.set(Shards.ordinal(id));
+    public void markDue(int id) {
+        due.set(Shards.ordinal(id));
     }
 
     @Override
-    public void stirAll() {
-        hosted.all().forEach(shard -> stir(shard.id));
+    public void markAllDue() {
+        hosted.all().forEach(shard -> markDue(shard.id));
     }
 }

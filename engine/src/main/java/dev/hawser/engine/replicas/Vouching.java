@@ -6,7 +6,7 @@ import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -19,7 +19,7 @@ public final class Vouching {
     private final ShardSet shards;
     private final Proofs proofs;
     private final long boot;
-    private final Set<Long> usedNonces = new HashSet<>();
+    private final Set<Long> usedIncarnationIds = new HashSet<>();
 
     public Vouching(ShardSet shards, Flusher flusher, Proofs proofs, long boot) {
         this.shards = shards;
@@ -34,7 +34,7 @@ public final class Vouching {
             return Reply.Failure.of(ErrorCode.FORBIDDEN,
                     "the statement is not the current authority's, or not about this boot of this node");
         }
-        if (!usedNonces.add(vouch.nonce())) {
+        if (!usedIncarnationIds.add(vouch.incarnationId())) {
             return Reply.Failure.of(ErrorCode.FORBIDDEN, "that statement has been used before");
         }
         shards.host.remember(vouch);
@@ -49,13 +49,14 @@ public final class Vouching {
     /** A peer may have missed it, and counts this node's votes only once it has seen it. */
     public void eachSecond() {
         if (shards.host.ownVouch() != null
-                && shards.all().stream().anyMatch(shard -> shard.replica.voice().standing() == Standing.VOUCHED)) {
+                && shards.all().stream()
+                        .anyMatch(shard -> shard.replica.incarnation().recoveryStatus() == RecoveryStatus.VOUCHED)) {
             showToAll();
         }
     }
 
     private void showToAll() {
-        shards.liveness.peers(_ -> true).forEach(this::show);
+        shards.failureDetector.peers(_ -> true).forEach(this::show);
     }
 
     public void show(int node) {

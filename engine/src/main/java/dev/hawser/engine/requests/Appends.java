@@ -9,15 +9,15 @@ import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
-import dev.hawser.engine.replicas.Diagnosis;
 import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,9 +59,9 @@ public final class Appends implements HostedShard.Listener {
         return (Appends) shard.listener;
     }
 
-    /** See {@link Replica#listParts}. */
+    /** See {@link Replica#addPrefetchTargets}. */
     @Override
-    public void listParts(List<Object> parts) {
+    public void addPrefetchTargets(List<Object> parts) {
         Collections.addAll(parts, this, proposed, quotas);
         if (written != null) {
             parts.add(written);
@@ -75,9 +75,9 @@ public final class Appends implements HostedShard.Listener {
         if (shard.isDropped() || !shard.replica.takesProposals()) {
             redirect(append);
         } else if (!isRepeat(append)) {
-            PendingAppend newest = proposals.newest(append.draft.streamKey());
+            PendingAppend newest = proposals.newest(append.unsequenced.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
-            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedByDraft() == version) {
+            if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
                 admit(append, newest, version);
             } else {
                 conflict(append, newest);
@@ -87,10 +87,10 @@ public final class Appends implements HostedShard.Listener {
 
     /** Applies the rules that depend on what the stream holds. */
     private void admit(PendingAppend append, @Nullable PendingAppend newest, long version) {
-        String problem = version == 0 ? Limits.newStreamProblem(append.draft.stream()) : null;
+        String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
         if (problem != null) {
             append.refuse(ErrorCode.BAD_REQUEST, problem);
-        } else if (!PositionSaves.isSave(append.draft) || append.checkedAgainst == version) {
+        } else if (!PositionSaves.isSave(append.unsequenced) || append.checkedAgainst == version) {
             propose(append, version + 1);
         } else if (newest != null) {
             retryAfter(newest, append);
@@ -114,20 +114,20 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private long committedVersion(PendingAppend append) {
-        return precedents(append).version();
+        return lookup(append).version();
     }
 
-    private Precedents precedents(PendingAppend append) {
-        if (append.precedents == null || !stillHold(append.precedents, append.draft)) {
-            append.precedents = Precedents.of(loop.store, shard, append.draft);
+    private AppendLookup lookup(PendingAppend append) {
+        if (append.precedents == null || !stillHold(append.precedents, append.unsequenced)) {
+            append.precedents = AppendLookup.of(loop.store, shard, append.unsequenced);
         }
         return append.precedents;
     }
 
-    private boolean stillHold(Precedents precedents, Draft draft) {
+    private boolean stillHold(AppendLookup lookup, UnsequencedAppend unsequenced) {
         RecentStreams recent = writtenThisTerm();
-        return precedents.committed() == shard.committed()
-                || (recent != null && recent.unchangedSince(draft.streamKey(), precedents.committed()));
+        return lookup.committed() == shard.committed()
+                || (recent != null && recent.unchangedSince(unsequenced.streamKey(), lookup.committed()));
     }
 
     private @Nullable RecentStreams writtenThisTerm() {
@@ -153,16 +153,17 @@ public final class Appends implements HostedShard.Listener {
 
     /** Returns whether one of the ids is taken, in which case the append is dealt with. */
     private boolean isRepeat(PendingAppend append) {
-        for (Id128 key : append.draft.eventKeys()) {
+        for (Id128 key : append.unsequenced.eventKeys()) {
             PendingAppend first = proposals.holding(key);
             if (first != null) {
                 retryAfter(first, append);
                 return true;
             }
         }
-        boolean repeats = precedents(append).repeats();
+        boolean repeats = lookup(append).repeats();
         if (repeats) {
-            compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.draft, append.stored), false);
+            compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.unsequenced, append.stored),
+                    false);
         }
         return repeats;
     }
@@ -184,22 +185,22 @@ public final class Appends implements HostedShard.Listener {
         if (conflict != null) {
             return conflict;
         }
-        Draft rest = overlap.rest();
+        UnsequencedAppend rest = overlap.rest();
         if (rest == null) {
             StoredPrefix all = Objects.requireNonNull(overlap.prefix());
             loop.counters.add(Counters.Kind.DUPLICATES, 1);
             return appended(append, all.lastVersion(), all.lastEntry(), 0);
         }
         append.stored = overlap.prefix();
-        append.draft = rest;
-        append.precedents = Precedents.ahead(loop.store, shard, rest);
+        append.unsequenced = rest;
+        append.precedents = AppendLookup.ahead(loop.store, shard, rest);
         loop.post(() -> set.fairQueue.submit(rest.tenantId(), () -> submit(append)));
         return null;
     }
 
     private void conflict(PendingAppend append, @Nullable PendingAppend newest) {
         long version = committedVersion(append);
-        if (newest != null && version == append.expectedByDraft()) {
+        if (newest != null && version == append.expectedBeforeUnsequenced()) {
             retryAfter(newest, append);
         } else if (append.provedFresh) {
             append.answer(new Reply.Failure(ErrorCode.VERSION_CONFLICT, whyNot(append, version), 0, version));
@@ -209,7 +210,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private void retryWhenFresh(PendingAppend append) {
-        shard.awaitFresh(append.deadline, () -> {
+        shard.awaitQuorumRead(append.deadline, () -> {
             append.provedFresh = true;
             submit(append);
         }, () -> append.answer(shard.refusal()));
@@ -232,33 +233,33 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private void propose(PendingAppend append, long firstVersion) {
-        Draft draft = append.draft;
-        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, draft.weight());
+        UnsequencedAppend unsequenced = append.unsequenced;
+        Reply.Failure noRoom = FullDisks.refusal(shard.replica, set, unsequenced.weight());
         if (noRoom != null) {
             append.answer(noRoom);
-        } else if (proposedBytes + draft.weight() > WINDOW_BYTES) {
-            append.refuse(ErrorCode.OVERLOADED, Diagnosis.name(shard.id) + " has too many appends in flight");
-        } else if (!quotas.spend(draft.tenantId(), append.bytesPerSecond, draft.weight(), loop.now())) {
+        } else if (proposedBytes + unsequenced.weight() > WINDOW_BYTES) {
+            append.refuse(ErrorCode.OVERLOADED, ReplicaDiagnosis.name(shard.id) + " has too many appends in flight");
+        } else if (!quotas.spend(unsequenced.tenantId(), append.bytesPerSecond, unsequenced.weight(), loop.now())) {
             append.refuse(ErrorCode.OVERLOADED,
                     "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second on this shard");
         } else {
-            Batch batch = new Batch(firstVersion, loop.platform.wallMillis(), draft);
-            append.position = shard.replica.propose(batch);
-            append.lastVersion = batch.lastVersion();
-            remember(draft, append.position);
+            EventBatch eventBatch = new EventBatch(firstVersion, loop.platform.wallMillis(), unsequenced);
+            append.position = shard.replica.propose(eventBatch);
+            append.lastVersion = eventBatch.lastVersion();
+            remember(unsequenced, append.position);
             proposed.add(append);
-            proposedBytes += draft.weight();
+            proposedBytes += unsequenced.weight();
             proposals.add(append);
             append.proposedAt = loop.now();
-            set.fairQueue.proposed(draft.tenantId(), draft.weight());
+            set.fairQueue.proposed(unsequenced.tenantId(), unsequenced.weight());
         }
     }
 
-    private void remember(Draft draft, Position position) {
+    private void remember(UnsequencedAppend unsequenced, Position position) {
         if (written == null || written.term() != position.term()) {
             written = new RecentStreams(position.term(), position.index() - 1);
         }
-        written.wrote(draft.streamKey(), position.index());
+        written.wrote(unsequenced.streamKey(), position.index());
     }
 
     /** An entry at a waiting append's index may be another leader's, so the hash decides. */
@@ -266,13 +267,13 @@ public final class Appends implements HostedShard.Listener {
     public void onCommit() {
         while (!proposed.isEmpty() && !shard.isDropped()) {
             Position position = Objects.requireNonNull(proposed.getFirst().position);
-            if (position.index() > shard.committed() || !shard.replica.chain().holds(position)) {
+            if (position.index() > shard.committed() || !shard.replica.log().holds(position)) {
                 return;
             }
             PendingAppend append = release();
             loop.counters.add(Counters.Kind.APPENDS, 1);
-            set.throttle.served(loop.now() - append.arrivedAt);
-            append.answer(appended(append, append.lastVersion, position, append.draft.eventKeys().size()));
+            set.concurrencyLimit.served(loop.now() - append.arrivedAt);
+            append.answer(appended(append, append.lastVersion, position, append.unsequenced.eventKeys().size()));
         }
     }
 
@@ -300,9 +301,9 @@ public final class Appends implements HostedShard.Listener {
 
     private PendingAppend release() {
         PendingAppend append = proposed.removeFirst();
-        proposedBytes -= append.draft.weight();
+        proposedBytes -= append.unsequenced.weight();
         proposals.remove(append);
-        set.fairQueue.ended(append.draft.tenantId(), append.draft.weight(), loop.now() - append.proposedAt);
+        set.fairQueue.ended(append.unsequenced.tenantId(), append.unsequenced.weight(), loop.now() - append.proposedAt);
         return append;
     }
 
@@ -310,7 +311,7 @@ public final class Appends implements HostedShard.Listener {
         // The directory's entries belong to no tenant, and nothing reads them by token.
         String token = shard.id == Shards.DIRECTORY
                 ? ""
-                : new Token(shard.id, position).encode(loop.cluster(), append.draft.tenantId());
+                : new Token(shard.id, position).encode(loop.cluster(), append.unsequenced.tenantId());
         return new Reply.Appended(version, token, added);
     }
 }

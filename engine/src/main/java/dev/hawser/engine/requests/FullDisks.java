@@ -4,11 +4,11 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.DiskSpace;
 import dev.hawser.consensus.Replica;
-import dev.hawser.engine.liveness.Liveness;
-import dev.hawser.engine.replicas.Diagnosis;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.storage.Store;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class FullDisks {
     static Reply.@Nullable Failure refusal(Replica replica, ShardSet set, int bytes) {
         Store store = set.loop.store;
         boolean fullHere = store.health() != Store.Health.OK;
-        if (!fullHere && !set.liveness.anyDiskFull()) {
+        if (!fullHere && !set.failureDetector.anyDiskFull()) {
             return null;
         }
         if (replica.shard() == Shards.DIRECTORY) {
@@ -33,14 +33,14 @@ final class FullDisks {
                     : null;
         }
         if (DiskSpace.isExhausted(replica)) {
-            return Reply.Failure.of(ErrorCode.DISK_FULL, explain(replica, set.liveness));
+            return Reply.Failure.of(ErrorCode.DISK_FULL, explain(replica, set.failureDetector));
         }
         if (!replica.takesProposals()) {
             return null;
         }
         if (!DiskSpace.allowsCommits(replica)) {
             return Reply.Failure.of(ErrorCode.UNAVAILABLE,
-                    Diagnosis.name(replica.shard()) + " has too few members that are up and have disk space");
+                    ReplicaDiagnosis.name(replica.shard()) + " has too few members that are up and have disk space");
         }
         return fullHere
                 ? Reply.Failure.of(ErrorCode.UNAVAILABLE,
@@ -48,9 +48,10 @@ final class FullDisks {
                 : null;
     }
 
-    private static String explain(Replica replica, Liveness liveness) {
-        return Diagnosis.name(replica.shard()) + " takes no writes until room is made on the full disks of "
-                + replica.chain().roster().members().stream().map(Roster.Member::node).filter(liveness::diskFull)
+    private static String explain(Replica replica, FailureDetector failureDetector) {
+        return ReplicaDiagnosis.name(replica.shard()) + " takes no writes until room is made on the full disks of "
+                + replica.log().configuration().members().stream().map(Configuration.Member::node)
+                        .filter(failureDetector::diskFull)
                         .sorted().map(node -> "node " + node).collect(Collectors.joining(", "));
     }
 }

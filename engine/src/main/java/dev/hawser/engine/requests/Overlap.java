@@ -4,9 +4,9 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class Overlap {
     private final Store store;
     private final int shard;
     private final long committed;
-    private final Draft draft;
+    private final UnsequencedAppend unsequenced;
     private final List<String> changed = new ArrayList<>();
     private final List<String> misplaced = new ArrayList<>();
     private @Nullable StoredPrefix prefix;
@@ -38,20 +38,20 @@ final class Overlap {
      * @param committed entries after it are ignored, so that all the lookups see one state of the log
      * @param prefix the events that came before the draft's in the request, and are known to be stored
      */
-    Overlap(Store store, int shard, long committed, Draft draft, @Nullable StoredPrefix prefix) {
+    Overlap(Store store, int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
         this.store = store;
         this.shard = shard;
         this.committed = committed;
-        this.draft = draft;
+        this.unsequenced = unsequenced;
         this.prefix = prefix;
-        firstNew = draft.eventKeys().size();
+        firstNew = unsequenced.eventKeys().size();
     }
 
     /** Reads about a page of entries, since each id may be in a large one. Returns whether all are compared. */
     boolean advance() {
         Entry entry = null;
-        for (long bytes = 0; compared < draft.eventKeys().size(); compared++) {
-            long index = store.findEvent(shard, draft.eventKeys().get(compared));
+        for (long bytes = 0; compared < unsequenced.eventKeys().size(); compared++) {
+            long index = store.findEvent(shard, unsequenced.eventKeys().get(compared));
             if (index == 0 || index > committed) {
                 firstNew = Math.min(firstNew, compared);
                 continue;
@@ -69,19 +69,19 @@ final class Overlap {
     }
 
     private void compareWith(Entry entry) {
-        if (!(entry.body() instanceof Batch batch)) {
+        if (!(entry.body() instanceof EventBatch eventBatch)) {
             throw new DamagedException(shard, 0);
         }
-        int place = batch.draft().eventKeys().indexOf(draft.eventKeys().get(compared));
+        int place = eventBatch.unsequenced().eventKeys().indexOf(unsequenced.eventKeys().get(compared));
         if (place < 0) {
             throw new DamagedException(shard, 0);
         }
-        Event event = draft.events().get(compared);
-        long version = batch.firstVersion() + place;
-        if (!event.repeats(batch.draft().events().get(place))) {
+        Event event = unsequenced.events().get(compared);
+        long version = eventBatch.firstVersion() + place;
+        if (!event.repeats(eventBatch.unsequenced().events().get(place))) {
             changed.add(event.id());
         } else if (firstNew < compared) {
-            misplace(event, draft.events().get(firstNew).id());
+            misplace(event, unsequenced.events().get(firstNew).id());
         } else if (prefix == null) {
             prefix = new StoredPrefix(1, version, version, event.id(), entry.position());
         } else if (version < prefix.lastVersion()) {
@@ -122,8 +122,11 @@ final class Overlap {
 
     /** The events that follow the prefix, or null if there are none. */
     @Nullable
-    Draft rest() {
-        List<Event> rest = draft.events().subList(firstNew, draft.events().size());
-        return rest.isEmpty() ? null : new Draft(draft.tenantId(), draft.tenant(), draft.stream(), draft.salt(), rest);
+    UnsequencedAppend rest() {
+        List<Event> rest = unsequenced.events().subList(firstNew, unsequenced.events().size());
+        return rest.isEmpty()
+                ? null
+                : new UnsequencedAppend(unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream(),
+                        unsequenced.salt(), rest);
     }
 }

@@ -14,10 +14,10 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ public final class Pages {
         if (read.limit() <= SHORT_PAGE_EVENTS) {
             return false;
         }
-        long head = store.head(shard, Draft.streamKey(tenant.id(), read.stream())).version();
+        long head = store.head(shard, UnsequencedAppend.streamKey(tenant.id(), read.stream())).version();
         long first = firstVersion(read, head);
         return (read.backward() ? first : head - first + 1) > SHORT_PAGE_EVENTS;
     }
@@ -105,7 +105,7 @@ public final class Pages {
         if (token != null && !names(token, tenant)) {
             return BAD_TOKEN;
         }
-        Id128 key = Draft.streamKey(tenant.id(), read.stream());
+        Id128 key = UnsequencedAppend.streamKey(tenant.id(), read.stream());
         Store.Head head = store.head(shard, key);
         int step = read.backward() ? -1 : 1;
         long version = firstVersion(read, head.version());
@@ -115,13 +115,14 @@ public final class Pages {
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
             long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
             // Indexes are derived data: what they point at must itself say that it is what was asked for.
-            if (!(entry(store, shard, index).body() instanceof Batch batch && batch.draft().streamKey().equals(key)
-                    && version >= batch.firstVersion() && version <= batch.lastVersion())) {
+            if (!(entry(store, shard, index).body() instanceof EventBatch eventBatch
+                    && eventBatch.unsequenced().streamKey().equals(key)
+                    && version >= eventBatch.firstVersion() && version <= eventBatch.lastVersion())) {
                 throw new DamagedException(shard, 0);
             }
-            for (; version >= batch.firstVersion() && version <= batch.lastVersion()
+            for (; version >= eventBatch.firstVersion() && version <= eventBatch.lastVersion()
                     && events.size() < read.limit(); version += step) {
-                events.add(batch.stored(version, index));
+                events.add(eventBatch.stored(version, index));
                 bytes += 64 + events.getLast().event().data().length;
                 memory += Footprint.of(events.getLast());
             }
@@ -185,11 +186,11 @@ public final class Pages {
             // A reader can stop after one of its entries, and another page can end just before one.
             addAnchor(anchors, shard.id, through);
             anchors.add(slot.position().anchor());
-            if (entry(store, shard.id, through + 1).body() instanceof Batch batch) {
-                bytes += batch.weight();
-                if (isPartOf(batch.draft(), feed, tenant)) {
-                    for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
-                        events.add(batch.stored(version, through + 1));
+            if (entry(store, shard.id, through + 1).body() instanceof EventBatch eventBatch) {
+                bytes += eventBatch.weight();
+                if (isPartOf(eventBatch.unsequenced(), feed, tenant)) {
+                    for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
+                        events.add(eventBatch.stored(version, through + 1));
                         memory += Footprint.of(events.getLast());
                     }
                 }
@@ -205,8 +206,9 @@ public final class Pages {
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
-    private boolean isPartOf(Draft draft, Request.Feed feed, @Nullable Tenant tenant) {
-        return (tenant == null || draft.tenantId().equals(tenant.id())) && loop.directory.belongs(feed.shard(), draft)
-                && (feed.stream() == null || feed.stream().equals(draft.stream()));
+    private boolean isPartOf(UnsequencedAppend unsequenced, Request.Feed feed, @Nullable Tenant tenant) {
+        return (tenant == null || unsequenced.tenantId().equals(tenant.id()))
+                && loop.directory.belongs(feed.shard(), unsequenced)
+                && (feed.stream() == null || feed.stream().equals(unsequenced.stream()));
     }
 }

@@ -36,7 +36,7 @@ class Pending {
     /** Refuses the request if its credential has been revoked while it waited, and returns whether it may go on. */
     final boolean isStillAllowed() {
         if (key != null && directory.version() != checkedAtVersion && directory.authenticate(key) == null) {
-            answer(FrontDoor.UNAUTHENTICATED);
+            answer(RequestHandler.UNAUTHENTICATED);
         }
         return !answered;
     }

@@ -3,7 +3,7 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +17,13 @@ public final class PendingAppend extends Pending {
     final long arrivedAt;
 
     /** The events that are not known to be stored: at first all of them, and then those after {@link #stored}. */
-    Draft draft;
+    UnsequencedAppend unsequenced;
     @Nullable
     StoredPrefix stored;
     /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
     boolean provedFresh;
     @Nullable
-    Precedents precedents;
+    AppendLookup precedents;
     /** For the save of a position: the version that it may follow, or -1. */
     long checkedAgainst = -1;
     long lastVersion;
@@ -31,18 +31,19 @@ public final class PendingAppend extends Pending {
     @Nullable
     Position position;
 
-    public PendingAppend(Loop loop, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply, Draft draft,
+    public PendingAppend(Loop loop, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply,
+            UnsequencedAppend unsequenced,
             long expectedVersion, long bytesPerSecond) {
         super(loop.directory, key, checkedAtVersion, reply);
-        this.draft = draft;
+        this.unsequenced = unsequenced;
         this.expectedVersion = expectedVersion;
         this.bytesPerSecond = bytesPerSecond;
         arrivedAt = loop.platform.nanos();
         deadline = arrivedAt + 3 * loop.settings.failureNanos();
     }
 
-    /** The version at which the stream must be for {@link #draft} to be written. */
-    long expectedByDraft() {
+    /** The version at which the stream must be for {@link #unsequenced} to be written. */
+    long expectedBeforeUnsequenced() {
         return stored == null ? expectedVersion : stored.expectedByRest(expectedVersion);
     }
 }

@@ -6,8 +6,8 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class PositionSaves {
     private PositionSaves() {}
 
-    static boolean isSave(Draft draft) {
-        return draft.stream().startsWith(Limits.POSITION_PREFIX);
+    static boolean isSave(UnsequencedAppend unsequenced) {
+        return unsequenced.stream().startsWith(Limits.POSITION_PREFIX);
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */
     static Reply.@Nullable Failure refusal(Loop loop, int shard, PendingAppend save, long version) {
-        Draft draft = save.draft;
+        UnsequencedAppend unsequenced = save.unsequenced;
         String cluster = loop.cluster().toString();
-        Cursor next = decode(draft.events().getFirst().text(), new Cursor.Feed(cluster, draft.tenant(), null));
+        Cursor next = decode(unsequenced.events().getFirst().text(),
+                new Cursor.Feed(cluster, unsequenced.tenant(), null));
         if (next == null) {
             return badToken("this is not a cursor of this tenant's feed, of one of its streams or of all tenants;"
                     + " save one that the feed has just returned");
@@ -36,8 +37,8 @@ final class PositionSaves {
         }
         // Only a caller who has seen what the position holds can name its version.
         boolean deliberate = save.expectedVersion != Request.Append.ANY_VERSION;
-        Cursor saved = decode(savedText(loop, shard, draft, version),
-                new Cursor.Feed(cluster, draft.tenant(), next.feed().stream()));
+        Cursor saved = decode(savedText(loop, shard, unsequenced, version),
+                new Cursor.Feed(cluster, unsequenced.tenant(), next.feed().stream()));
         if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
             return badToken("this position holds a cursor of another feed; give each feed's position its own name");
         }
@@ -57,11 +58,12 @@ final class PositionSaves {
         return cursor != null ? cursor : Cursor.decode(text, new Cursor.Feed(likely.cluster(), null, null));
     }
 
-    private static String savedText(Loop loop, int shard, Draft draft, long version) {
-        long index = loop.store.findVersion(shard, draft.streamKey(), version);
-        if (Pages.entry(loop.store, shard, index).body() instanceof Batch batch
-                && batch.draft().streamKey().equals(draft.streamKey()) && batch.lastVersion() == version) {
-            return batch.draft().events().getLast().text();
+    private static String savedText(Loop loop, int shard, UnsequencedAppend unsequenced, long version) {
+        long index = loop.store.findVersion(shard, unsequenced.streamKey(), version);
+        if (Pages.entry(loop.store, shard, index).body() instanceof EventBatch eventBatch
+                && eventBatch.unsequenced().streamKey().equals(unsequenced.streamKey())
+                && eventBatch.lastVersion() == version) {
+            return eventBatch.unsequenced().events().getLast().text();
         }
         throw new DamagedException(shard, 0);
     }

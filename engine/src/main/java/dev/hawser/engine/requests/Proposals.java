@@ -11,15 +11,15 @@ public final class Proposals {
     private final Map<Id128, PendingAppend> byEvent = new HashMap<>();
 
     void add(PendingAppend append) {
-        newestOfStream.put(append.draft.streamKey(), append);
-        for (Id128 key : append.draft.eventKeys()) {
+        newestOfStream.put(append.unsequenced.streamKey(), append);
+        for (Id128 key : append.unsequenced.eventKeys()) {
             byEvent.put(key, append);
         }
     }
 
     void remove(PendingAppend append) {
-        newestOfStream.remove(append.draft.streamKey(), append);
-        for (Id128 key : append.draft.eventKeys()) {
+        newestOfStream.remove(append.unsequenced.streamKey(), append);
+        for (Id128 key : append.unsequenced.eventKeys()) {
             byEvent.remove(key);
         }
     }

@@ -39,7 +39,7 @@ final class Reads {
         Runnable serve = () -> offload(shard, pending,
                 () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
         if (own == null) {
-            whenFresh(shard, pending, serve);
+            afterQuorumRead(shard, pending, serve);
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
             serve.run();
         } else {
@@ -75,7 +75,7 @@ final class Reads {
         long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
         FeedRead read = new FeedRead(shard, pending, feed, tenant, loop.platform.nanos() + wait);
         Runnable begin = () -> scan(read, feed.after());
-        Runnable beginFresh = () -> whenFresh(shard, pending, begin);
+        Runnable beginFresh = () -> afterQuorumRead(shard, pending, begin);
         if (wait == 0) {
             beginFresh.run();
         } else {
@@ -113,10 +113,10 @@ final class Reads {
                 () -> read.pending.answer(shard.isAnswering() && shard.replica.isLed() ? empty : shard.refusal()));
     }
 
-    private void whenFresh(HostedShard shard, Pending pending, Runnable serve) {
+    private void afterQuorumRead(HostedShard shard, Pending pending, Runnable serve) {
         loop.post(() -> {
             if (shard.isAnswering() && shard.replica.reachesMajority()) {
-                shard.awaitFresh(loop.now() + 3 * loop.settings.failureNanos(), serve,
+                shard.awaitQuorumRead(loop.now() + 3 * loop.settings.failureNanos(), serve,
                         () -> pending.answer(shard.refusal()));
             } else {
                 pending.answer(shard.refusal());

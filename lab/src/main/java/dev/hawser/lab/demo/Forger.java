@@ -12,10 +12,10 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -32,15 +32,16 @@ final class Forger implements AutoCloseable {
         NodeKeys keys = StolenLink.keysOf(stolen.config());
         Hash cluster = keys.signer().cluster();
         SecureRandom random = new SecureRandom();
-        Draft draft = new Draft(last.proof().grounds().attestation().id(), last.tenant(), last.stream(),
+        UnsequencedAppend unsequenced = new UnsequencedAppend(last.proof().evidence().attestation().id(), last.tenant(),
+                last.stream(),
                 Id128.random(random), List.of(event));
-        int shard = last.claim().shard();
-        Position end = last.claim().position();
+        int shard = last.body().shard();
+        Position end = last.body().position();
         Entry entry = new Entry(cluster, shard, end.term(), end.index() + 1, end.hash(),
-                new Batch(last.version() + 1, last.timeMillis(), draft));
-        Seal seal = new Signer(cluster, keys.signer().enrolment(), SigningKey.generate(random)).seal(entry.hash());
+                new EventBatch(last.version() + 1, last.timeMillis(), unsequenced));
+        Seal seal = new Signer(cluster, keys.signer().keyCertificate(), SigningKey.generate(random)).seal(entry.hash());
         Frame frame = new Frame(cluster,
-                List.of(new Message.Append(shard, end.term(), List.of(new Run(List.of(entry), seal)))));
+                List.of(new Message.Append(shard, end.term(), List.of(new SealedBatch(List.of(entry), seal)))));
         StolenLink.open(loop.next(), keys, follower.peer()).send(frame::write);
     }
 

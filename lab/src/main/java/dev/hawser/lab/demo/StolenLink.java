@@ -5,7 +5,7 @@ import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.peers.Hello;
-import dev.hawser.node.peers.Lane;
+import dev.hawser.node.peers.PeerChannel;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.transport.Framed;
 import dev.hawser.transport.Sockets;
@@ -27,7 +27,7 @@ public final class StolenLink extends Framed<Consumer<WireWriter>> {
     private StolenLink(Sockets.Secured secured) {
         super(secured.channel());
         attach(Frame.MAX_BYTES);
-        enqueue(new Hello(Lane.DATA, 1, System.currentTimeMillis(), "")::write);
+        enqueue(new Hello(PeerChannel.DATA, 1, System.currentTimeMillis(), "")::write);
     }
 
     public static NodeKeys keysOf(Path nodeConfig) throws IOException {

@@ -169,7 +169,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The first valid key on a connection pays for it. */
     private void recognise(Payer payer) {
         known = !payer.equals(Payer.STRANGERS);
-        context.pipeline().fireUserEventTriggered(known ? Newcomer.Shown.VALID_KEY : Newcomer.Shown.NO_VALID_KEY);
+        context.pipeline().fireUserEventTriggered(
+                known ? UnauthenticatedConnection.Shown.VALID_KEY : UnauthenticatedConnection.Shown.NO_VALID_KEY);
         if (!known) {
             return;
         }

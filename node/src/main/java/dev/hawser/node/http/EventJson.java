@@ -50,7 +50,7 @@ public final class EventJson {
         ByteBuffer encode(Each each) {
             // Leaves room for base64, or for cursors.
             ByteArrayOutputStream out = new ByteArrayOutputStream(bytes + bytes / 3);
-            try (JsonGenerator generator = Json.generator(out)) {
+            try (JsonGenerator generator = JsonWriting.generator(out)) {
                 EventJson json = new EventJson(generator, out);
                 for (int i = from; i < to; i++) {
                     each.write(json, i);
@@ -94,12 +94,13 @@ public final class EventJson {
     }
 
     /** An object of the events, and then of other fields. */
-    static List<ByteBuffer> page(List<StoredEvent> events, boolean withOrigin, Breaks breaks, Json.Fields others) {
+    static List<ByteBuffer> page(List<StoredEvent> events, boolean withOrigin, Breaks breaks,
+            JsonWriting.Fields others) {
         List<ByteBuffer> page = new ArrayList<>();
         page.add(ByteBuffer.wrap("{\"events\":[".getBytes(StandardCharsets.US_ASCII)));
         page.addAll(pieces(events,
                 (json, i) -> json.text(i == 0 ? "" : ",").event(events.get(i), withOrigin, breaks, null)));
-        byte[] end = Json.object(256, others);
+        byte[] end = JsonWriting.object(256, others);
         page.add(
                 ByteBuffer.allocate(end.length + 1).put((byte) ']').put((byte) ',').put(end, 1, end.length - 1).flip());
         return page;

@@ -26,25 +26,25 @@ final class FeedEndpoints {
         this.limits = limits;
     }
 
-    CompletableFuture<Response> ofAllTenants(Call call) {
+    CompletableFuture<Response> ofAllTenants(HttpCall call) {
         return serve(call, FeedScope.ofAllTenants());
     }
 
-    CompletableFuture<Response> ofTenant(Call call) {
+    CompletableFuture<Response> ofTenant(HttpCall call) {
         return serve(call, FeedScope.ofTenant(call.tenant()));
     }
 
-    CompletableFuture<Response> ofStream(Call call) {
+    CompletableFuture<Response> ofStream(HttpCall call) {
         return serve(call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
     }
 
-    CompletableFuture<Response> loadPosition(Call call) {
+    CompletableFuture<Response> loadPosition(HttpCall call) {
         Positions positions = feeds(call).positions(call.tenant());
         call.target().allow();
         return positions.loadAsync(call.name("position name", 4)).thenApplyAsync(FeedEndpoints::position, call.loop());
     }
 
-    CompletableFuture<Response> savePosition(Call call) {
+    CompletableFuture<Response> savePosition(HttpCall call) {
         Positions positions = feeds(call).positions(call.tenant());
         call.target().allow();
         record Save(String cursor, long expectedVersion) {}
@@ -68,12 +68,12 @@ final class FeedEndpoints {
                 .thenApplyAsync(FeedEndpoints::position, call.loop());
     }
 
-    private Feeds feeds(Call call) {
+    private Feeds feeds(HttpCall call) {
         return new Feeds(request -> backend.send(request).thenApply(call::keep), call.key(), backend.cluster(),
                 call.loop());
     }
 
-    private CompletableFuture<Response> serve(Call call, FeedScope scope) {
+    private CompletableFuture<Response> serve(HttpCall call, FeedScope scope) {
         String key = call.key();
         call.target().allow("cursor", "limit");
         int limit = call.target().limit();
@@ -109,7 +109,7 @@ final class FeedEndpoints {
     }
 
     private static Response position(Positions.Saved saved) {
-        return Response.json(200, Json.object(256, json -> {
+        return Response.json(200, JsonWriting.object(256, json -> {
             json.writeStringField("cursor", saved.cursor());
             json.writeNumberField("version", saved.version());
         }));

@@ -38,7 +38,7 @@ final class HttpApi {
     private final ConnectionBuffers buffers;
     private final Lobby lobby;
     private final LongAdder connections = new LongAdder();
-    private final Router router = new Router();
+    private final Endpoints endpoints = new Endpoints();
     private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
 
     HttpApi(Backend backend, HttpLimits limits, ConnectionBuffers buffers, Consumer<Refusal> refused) {
@@ -50,7 +50,7 @@ final class HttpApi {
         ReadAhead ahead = new ReadAhead(pools.get(Resource.BYTES).capacity() / READ_AHEAD_PART);
         FeedEndpoints feeds = new FeedEndpoints(backend, limits, ahead);
         StreamEndpoints streams = new StreamEndpoints(backend, ahead);
-        router.add("POST", STREAM + "/events", streams::append)
+        endpoints.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
                 .add("GET", STREAM + "/receipt", streams::receipt)
                 .add("GET", STREAM + "/feed", feeds::ofStream)
@@ -80,8 +80,8 @@ final class HttpApi {
         CompletableFuture<Response> response;
         try {
             Target target = Target.parse(request.uri());
-            response = router.find(request.method().name(), target.path())
-                    .serve(new Call(target, request.headers(), body, loop, reservation));
+            response = endpoints.find(request.method().name(), target.path())
+                    .serve(new HttpCall(target, request.headers(), body, loop, reservation));
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
@@ -94,11 +94,11 @@ final class HttpApi {
     }
 
     Payer connectionPayer(HttpRequest request) {
-        return backend.payer(Call.anyKey(request.headers()), null);
+        return backend.payer(HttpCall.anyKey(request.headers()), null);
     }
 
     Payer requestPayer(HttpRequest request) {
-        return backend.payer(Call.anyKey(request.headers()), tenantOf(request));
+        return backend.payer(HttpCall.anyKey(request.headers()), tenantOf(request));
     }
 
     private static @Nullable String tenantOf(HttpRequest request) {
@@ -122,8 +122,8 @@ final class HttpApi {
         return connections.sum();
     }
 
-    Router router() {
-        return router;
+    Endpoints endpoints() {
+        return endpoints;
     }
 
     HttpLimits limits() {

@@ -61,8 +61,10 @@ public final class HttpServer implements AutoCloseable {
         open.add(channel);
         channel.closeFuture().addListener(_ -> open.remove(channel));
         if (channel.parent().isOpen()) {
-            channel.pipeline().addLast(new Newcomer(channel, ((InetSocketAddress) channel.remoteAddress()).getAddress(),
-                    handshakes, () -> tls().newHandler(channel.alloc()), node.refusals()));
+            channel.pipeline()
+                    .addLast(new UnauthenticatedConnection(channel,
+                            ((InetSocketAddress) channel.remoteAddress()).getAddress(),
+                            handshakes, () -> tls().newHandler(channel.alloc()), node.refusals()));
             api().attach(channel);
         } else {
             var _ = channel.close();
@@ -99,7 +101,7 @@ public final class HttpServer implements AutoCloseable {
                 node.threads());
         HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals());
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
-        api.router().add("GET", "/metrics", _ -> monitoring.metrics())
+        api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
                 .add("GET", "/status", new StatusEndpoint(backend, client));
         return api;

@@ -10,7 +10,7 @@ import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.Latencies;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.peer.gate.Rejection;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.transport.Refusal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -97,7 +97,8 @@ final class Metrics {
         gauge("replicas_leaderless", "Replicas that see no leader at work.",
                 (double) replicas.stream().filter(replica -> replica.leader() == 0).count());
         gauge("replicas_catching_up", "Replicas that have yet to prove that they are current.",
-                (double) replicas.stream().filter(replica -> replica.standing() != Standing.SURE).count());
+                (double) replicas.stream().filter(replica -> replica.recoveryStatus() != RecoveryStatus.RECOVERED)
+                        .count());
         gauge("entries_uncommitted", "Entries held here and not known to be committed.",
                 (double) replicas.stream().mapToLong(replica -> replica.last() - replica.committed().index()).sum());
     }

@@ -29,7 +29,7 @@ final class Monitoring {
         return metrics.get();
     }
 
-    CompletableFuture<Response> readiness(Call call) {
+    CompletableFuture<Response> readiness(HttpCall call) {
         return report.get().thenApplyAsync(latest -> {
             Problem problem = whyNotReady(latest);
             if (problem != null) {

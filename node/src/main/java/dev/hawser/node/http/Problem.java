@@ -80,7 +80,7 @@ final class Problem extends RuntimeException {
     }
 
     Response response() {
-        byte[] body = Json.object(256, json -> {
+        byte[] body = JsonWriting.object(256, json -> {
             json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
             json.writeNumberField("status", status);
             json.writeStringField("code", code);

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the status page to admins. It asks the other nodes with the caller's key, which each checks. */
-final class StatusEndpoint implements Router.Endpoint {
+final class StatusEndpoint implements Endpoints.Endpoint {
     /** The reports of hundreds of nodes, and the page that is made of them. */
     private static final int PAGE_BYTES = 4 << 20;
 
@@ -25,9 +25,9 @@ final class StatusEndpoint implements Router.Endpoint {
     }
 
     @Override
-    public CompletableFuture<Response> serve(Call call) {
+    public CompletableFuture<Response> serve(HttpCall call) {
         // Only this page takes a password. A browser resends one unasked, which would let other sites write events.
-        String key = Call.anyKey(call.headers());
+        String key = HttpCall.anyKey(call.headers());
         Backend.Caller caller = backend.identify(key);
         if (caller != Backend.Caller.ADMIN) {
             throw Problem.of(caller == Backend.Caller.KNOWN ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHENTICATED,

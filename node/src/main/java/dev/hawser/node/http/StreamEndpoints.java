@@ -19,7 +19,7 @@ final class StreamEndpoints {
         this.backend = backend;
     }
 
-    CompletableFuture<Response> append(Call call) {
+    CompletableFuture<Response> append(HttpCall call) {
         String key = call.key();
         call.target().allow();
         AppendBody body = AppendBody.parse(call.body());
@@ -33,7 +33,7 @@ final class StreamEndpoints {
                 .thenApplyAsync(reply -> appended(Problem.expect(Reply.Appended.class, reply)), call.loop());
     }
 
-    CompletableFuture<Response> read(Call call) {
+    CompletableFuture<Response> read(HttpCall call) {
         String key = call.key();
         Target target = call.target();
         target.allow("from", "limit", "direction", "token");
@@ -52,7 +52,7 @@ final class StreamEndpoints {
         });
     }
 
-    CompletableFuture<Response> receipt(Call call) {
+    CompletableFuture<Response> receipt(HttpCall call) {
         String key = call.key();
         Target target = call.target();
         target.allow("version", "id");
@@ -77,7 +77,7 @@ final class StreamEndpoints {
     }
 
     private static Response appended(Reply.Appended appended) {
-        return Response.json(appended.duplicate() ? 200 : 201, Json.object(192, json -> {
+        return Response.json(appended.duplicate() ? 200 : 201, JsonWriting.object(192, json -> {
             json.writeNumberField("version", appended.version());
             json.writeStringField("token", appended.token());
             json.writeBooleanField("duplicate", appended.duplicate());

@@ -9,9 +9,9 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.TlsKey;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
@@ -49,7 +49,7 @@ public final class KeyRing {
         Identity identity;
         try {
             identity = Identity.of(Der.chain(issued.certificates()).getFirst());
-        } catch (RefusedException | MalformedException e) {
+        } catch (PeerRefusedException | MalformedException e) {
             throw new IOException(folder.resolve(CURRENT) + " is damaged: " + e.getMessage(), e);
         }
         if (identity.node() != node || !identity.cluster().equals(cluster.toString())) {
@@ -86,13 +86,13 @@ public final class KeyRing {
     /**
      * Starts using issued keys, and forgets the ones before them. Returns false if it already uses these or later ones.
      *
-     * @throws RefusedException if they are not this node's, or no authority that it trusts issued them
+     * @throws PeerRefusedException if they are not this node's, or no authority that it trusts issued them
      */
-    public synchronized boolean adopt(IssuedKey issued) throws IOException, RefusedException {
+    public synchronized boolean adopt(IssuedKey issued) throws IOException, PeerRefusedException {
         requireNotErased();
         Identity identity = trust.peers().check(Der.chain(issued.certificates()));
-        if (identity.node() != node || issued.enrolment().node() != node || identity.rank() != issued.rank()) {
-            throw new RefusedException(Refusal.WRONG_NODE, "the keys were not issued to node " + node);
+        if (identity.node() != node || issued.keyCertificate().node() != node || identity.rank() != issued.rank()) {
+            throw new PeerRefusedException(Refusal.WRONG_NODE, "the keys were not issued to node " + node);
         }
         if (issued.rank() <= current.rank()) {
             return false;
@@ -101,7 +101,7 @@ public final class KeyRing {
         boolean reissued = secrets.match(issued);
         SecretKeys adopted = reissued ? secrets : storedNext();
         if (adopted == null || !adopted.match(issued)) {
-            throw new RefusedException(Refusal.WRONG_NODE,
+            throw new PeerRefusedException(Refusal.WRONG_NODE,
                     "node " + node + " does not hold the private halves of the keys issued to it; rotate them again");
         }
         NodeKeys prepared = prepare(adopted, issued);
@@ -138,7 +138,8 @@ public final class KeyRing {
 
     private NodeKeys prepare(SecretKeys keys, IssuedKey issued) {
         TlsKey tls = new TlsKey(keys.tls().getPrivate(), Der.chain(issued.certificates()));
-        return new NodeKeys(new Signer(cluster, issued.enrolment(), keys.signing()), tls, tls.dialling(trust.peers()),
+        return new NodeKeys(new Signer(cluster, issued.keyCertificate(), keys.signing()), tls,
+                tls.dialling(trust.peers()),
                 tls.accepting(trust.peers(), Protocol.PEER), tls.accepting(trust.clients(), Protocol.CLIENT));
     }
 

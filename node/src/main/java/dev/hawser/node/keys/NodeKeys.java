@@ -8,7 +8,7 @@ import java.time.Instant;
 /** A node's keys in use, with the contexts that present them. Replaced as a whole when the node changes keys. */
 public record NodeKeys(Signer signer, TlsKey tls, SslContext dialPeer, SslContext acceptPeer, SslContext acceptClient) {
     public long rank() {
-        return signer.enrolment().rank();
+        return signer.keyCertificate().rank();
     }
 
     /** When HTTPS clients stop accepting the certificate. Peers and the Java client never do. */

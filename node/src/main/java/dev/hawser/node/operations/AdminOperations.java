@@ -12,10 +12,10 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.directory.records.Order;
-import dev.hawser.directory.records.OrderRefusedException;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.node.runtime.NodeContext;
@@ -110,21 +110,21 @@ public final class AdminOperations {
     }
 
     private Reply order(byte[] record) throws InterruptedException, ExecutionException {
-        Order order;
+        SignedCommand command;
         try {
-            order = directory.openOrder(record);
-        } catch (OrderRefusedException refusal) {
+            command = directory.openOrder(record);
+        } catch (CommandRefusedException refusal) {
             // Only the leader refuses: any other node may not have heard of a new authority yet.
             boolean leads = engine.report().get().replicas().stream()
                     .anyMatch(replica -> replica.shard() == Shards.DIRECTORY && replica.writable());
             return Reply.Failure.of(leads ? ErrorCode.FORBIDDEN : ErrorCode.BEHIND,
                     String.valueOf(refusal.getMessage()));
         }
-        if (directory.outcome(order.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
-                && directory.outcome(order.id()) == null) {
+        if (directory.outcome(command.id()) == null && engine.submit(record).get() instanceof Reply.Failure failure
+                && directory.outcome(command.id()) == null) {
             return failure;
         }
-        return directory.outcome(order.id()) == null
+        return directory.outcome(command.id()) == null
                 ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
                 : new Reply.Result(new byte[0]);
     }
@@ -141,7 +141,7 @@ public final class AdminOperations {
                     ? reply
                     : result(out -> out.number(
                             Objects.requireNonNull(directory.outcome(directory.openOrder(record).id())).index()));
-        } catch (OrderRefusedException overtaken) {
+        } catch (CommandRefusedException overtaken) {
             return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(overtaken.getMessage()));
         } finally {
             readmitting.release();
@@ -180,7 +180,8 @@ public final class AdminOperations {
     }
 
     private static ReplicaStatus replicaStatus(NodeReport.ReplicaReport report) {
-        return new ReplicaStatus(report.shard(), report.leader(), report.term(), report.standing(), report.writable(),
-                report.roster(), report.committed().index(), report.last());
+        return new ReplicaStatus(report.shard(), report.leader(), report.term(), report.recoveryStatus(),
+                report.writable(),
+                report.configuration(), report.committed().index(), report.last());
     }
 }

@@ -9,7 +9,7 @@ import dev.hawser.api.pools.Resource;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.engine.replicas.RefusedException;
+import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.wire.MalformedException;
@@ -102,7 +102,7 @@ public final class Operations {
     public static void reserveProof() {
         Reservation reservation = RUNNING.get().reservation();
         if (reservation.isPayerOutOfMemory()) {
-            throw new RefusedException(reservation.refusal(Resource.BYTES));
+            throw new RequestRefusedException(reservation.refusal(Resource.BYTES));
         }
         reserve(reservation, Resource.PROOFS, 1);
     }
@@ -122,7 +122,7 @@ public final class Operations {
 
     private static void reserve(Reservation reservation, Resource resource, long amount) {
         if (!reservation.add(resource, amount)) {
-            throw new RefusedException(reservation.refusal(resource));
+            throw new RequestRefusedException(reservation.refusal(resource));
         }
     }
 
@@ -158,7 +158,7 @@ public final class Operations {
         try {
             reserve(Resource.BYTES, CALL_BYTES);
             return handler.call(credential, call);
-        } catch (RefusedException e) {
+        } catch (RequestRefusedException e) {
             return e.failure();
         } catch (Exception e) {
             Throwable cause = e instanceof ExecutionException ? Objects.requireNonNullElse(e.getCause(), e) : e;

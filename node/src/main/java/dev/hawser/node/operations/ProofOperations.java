@@ -13,21 +13,21 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
-import dev.hawser.engine.replicas.RefusedException;
+import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportPage;
-import dev.hawser.proof.Grounds;
 import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
+import dev.hawser.proof.TrustEvidence;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -54,13 +54,13 @@ public final class ProofOperations {
     private final Engine engine;
     private final Directory directory;
     private final HawserClient client;
-    private final GroundsGatherer gatherer;
+    private final EvidenceGatherer gatherer;
 
     private ProofOperations(Engine engine, HawserClient client) {
         this.engine = engine;
         this.directory = engine.directory();
         this.client = client;
-        this.gatherer = new GroundsGatherer(directory);
+        this.gatherer = new EvidenceGatherer(directory);
     }
 
     /** {@code client} reaches the other nodes, under each caller's own credential. */
@@ -82,7 +82,7 @@ public final class ProofOperations {
         }
         try {
             return new Reply.Result(operation.serve(new ProofCalls(client.withKey(call.key()), name), tenant, in));
-        } catch (RefusedException e) {
+        } catch (RequestRefusedException e) {
             return e.failure();
         } catch (DamagedException e) {
             return Reply.Failure.of(ErrorCode.UNAVAILABLE, e.getMessage() + "; ask another replica");
@@ -97,26 +97,27 @@ public final class ProofOperations {
         int shard = tenant.shards().shardOf(stream);
         // After a fresh commit, an event that is not here is not anywhere.
         freshCommit(shard);
-        Id128 streamKey = Draft.streamKey(tenant.id(), stream);
+        Id128 streamKey = UnsequencedAppend.streamKey(tenant.id(), stream);
         long index = id == null
                 ? engine.store().findVersion(shard, streamKey, version)
-                : engine.store().findEvent(shard, Draft.eventKey(streamKey, id));
+                : engine.store().findEvent(shard, UnsequencedAppend.eventKey(streamKey, id));
         Entry entry = index == 0 ? null : engine.store().entry(shard, index);
-        if (entry == null || !(entry.body() instanceof Batch batch)) {
+        if (entry == null || !(entry.body() instanceof EventBatch eventBatch)) {
             // A replica that has left since also finds nothing, and this refuses in that case.
             freshCommit(shard);
             throw refusal(ErrorCode.BAD_REQUEST,
                     "the stream has no " + (id == null ? "version " + version : "event with that id"));
         }
         if (id != null) {
-            version = batch.firstVersion() + batch.draft().events().stream().map(Event::id).toList().indexOf(id);
+            version = eventBatch.firstVersion()
+                    + eventBatch.unsequenced().events().stream().map(Event::id).toList().indexOf(id);
         }
         Operations.reserve(Resource.BYTES,
-                batch.weight() + RECEIPT_BYTES_PER_BYTE * Footprint.of(batch.stored(version, index)));
+                eventBatch.weight() + RECEIPT_BYTES_PER_BYTE * Footprint.of(eventBatch.stored(version, index)));
         Checkpoint checkpoint = checkpoint(shard, index);
-        Grounds grounds = gatherer.gather(caller, tenant, List.of(checkpoint.claim()));
-        Receipt receipt = Receipt.of(entry, version, checkpoint, grounds);
-        GroundsGatherer.requireHolds(() -> receipt.verify(TrustRoot.of(directory.cluster())));
+        TrustEvidence evidence = gatherer.gather(caller, tenant, List.of(checkpoint.body()));
+        Receipt receipt = Receipt.of(entry, version, checkpoint, evidence);
+        EvidenceGatherer.requireHolds(() -> receipt.verify(TrustRoot.of(directory.cluster())));
         return ReceiptJson.encode(receipt);
     }
 
@@ -145,17 +146,17 @@ public final class ProofOperations {
 
     private byte[] grounds(ProofCalls caller, Tenant tenant, WireReader in) throws InterruptedException {
         Operations.reserveProof();
-        return gatherer.gather(caller, tenant, claims(tenant, in)).write(new WireWriter()).toBytes();
+        return gatherer.gather(caller, tenant, bodies(tenant, in)).write(new WireWriter()).toBytes();
     }
 
     private byte[] attest(ProofCalls caller, Tenant tenant, WireReader in) {
         WireWriter out = new WireWriter();
-        engine.signer().seal(gatherer.attestation(tenant, claims(tenant, in)).digest(directory.cluster())).write(out);
+        engine.signer().seal(gatherer.attestation(tenant, bodies(tenant, in)).digest(directory.cluster())).write(out);
         return out.toBytes();
     }
 
     private byte[] page(ProofCalls caller, Tenant tenant, WireReader in) {
-        Claim covering = Claim.read(in);
+        CheckpointBody covering = CheckpointBody.read(in);
         int shard = own(tenant, covering.shard());
         long first = in.number();
         long last = in.number();
@@ -167,15 +168,15 @@ public final class ProofOperations {
         }
         Operations.reserveProof();
         return Operations.inTurn(PAGE_BYTES,
-                () -> ExportPage.encode(index -> run(shard, index), tenant.id(), first, last));
+                () -> ExportPage.encode(index -> batch(shard, index), tenant.id(), first, last));
     }
 
-    private Run run(int shard, long index) {
-        Run run = engine.store().run(shard, index);
-        if (run == null) {
+    private SealedBatch batch(int shard, long index) {
+        SealedBatch batch = engine.store().run(shard, index);
+        if (batch == null) {
             throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
         }
-        return run;
+        return batch;
     }
 
     private Checkpoint checkpoint(int shard, long index) throws InterruptedException {
@@ -190,16 +191,16 @@ public final class ProofOperations {
         try {
             return asked.get(CHECKPOINT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException e) {
-            throw e.getCause() instanceof RefusedException refused
+            throw e.getCause() instanceof RequestRefusedException refused
                     ? refused
                     : refusal(ErrorCode.UNAVAILABLE, "no majority of shard " + shard + " answered");
         }
     }
 
-    private static List<Claim> claims(Tenant tenant, WireReader in) {
-        List<Claim> claims = in.list(Limits.TENANT_SHARDS, Claim::read);
-        claims.forEach(claim -> own(tenant, claim.shard()));
-        return claims;
+    private static List<CheckpointBody> bodies(Tenant tenant, WireReader in) {
+        List<CheckpointBody> bodies = in.list(Limits.TENANT_SHARDS, CheckpointBody::read);
+        bodies.forEach(body -> own(tenant, body.shard()));
+        return bodies;
     }
 
     private static int own(Tenant tenant, int shard) {
@@ -209,7 +210,7 @@ public final class ProofOperations {
         return shard;
     }
 
-    static RefusedException refusal(ErrorCode code, String message) {
-        return new RefusedException(Reply.Failure.of(code, message));
+    static RequestRefusedException refusal(ErrorCode code, String message) {
+        return new RequestRefusedException(Reply.Failure.of(code, message));
     }
 }

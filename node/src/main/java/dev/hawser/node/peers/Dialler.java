@@ -2,8 +2,8 @@ package dev.hawser.node.peers;
 
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
@@ -84,20 +84,20 @@ final class Dialler {
     /** Dials a lane that is missing, or that still shows this node's previous key. */
     void maintain(PeerState state) {
         NodeKeys own = keys.current();
-        for (Lane lane : Lane.ALL) {
-            Link link = state.link(lane);
+        for (PeerChannel peerChannel : PeerChannel.ALL) {
+            Link link = state.link(peerChannel);
             if (link == null || link.ownRank < own.rank()) {
                 // The lower id goes first, which spares most pairs a duplicate handshake.
                 boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
                 if (myTurn && state.address != null && state.mayDial(System.nanoTime())) {
-                    dial(state, state.address, lane, own);
+                    dial(state, state.address, peerChannel, own);
                 }
                 return;
             }
         }
     }
 
-    private void dial(PeerState state, String address, Lane lane, NodeKeys own) {
+    private void dial(PeerState state, String address, PeerChannel peerChannel, NodeKeys own) {
         state.dialling = true;
         Sockets.dial(network.next(), own.dialPeer(), address, CONNECT_MILLIS,
                 secured -> links.open(secured, true)).whenCompleteAsync((link, failure) -> {
@@ -105,18 +105,18 @@ final class Dialler {
                         report(address, failure);
                         state.dialEnded(false, System.nanoTime());
                     } else if (link.peer.node() != state.node) {
-                        report(address, new RefusedException(Refusal.WRONG_NODE,
+                        report(address, new PeerRefusedException(Refusal.WRONG_NODE,
                                 "node " + link.peer.node() + " answers there, not node " + state.node));
                         link.close();
                         state.dialEnded(false, System.nanoTime());
                     } else {
-                        links.greeter.greet(state, link, lane);
+                        links.handshake.greet(state, link, peerChannel);
                     }
                 }, control);
     }
 
     private void report(String address, Throwable failure) {
-        if (failure instanceof RefusedException refused) {
+        if (failure instanceof PeerRefusedException refused) {
             host.refused(refused.refusal());
             host.alarm("the peer at " + address + " is refused: " + refused.getMessage());
         }

@@ -12,13 +12,13 @@ import dev.hawser.wire.WireWriter;
  * @param serial chosen by the dialler above all that it has seen; of two connections, the higher stays
  * @param refusal the code of the answering node's {@link Refusal}, or empty
  */
-public record Hello(Lane lane, long boot, long serial, String refusal) {
+public record Hello(PeerChannel peerChannel, long boot, long serial, String refusal) {
     /** A refusal for a node with no protocol in common. Release 0.1.0 prints it, if it has at most 32 letters. */
     static final String UPGRADE = "upgrade_the_older_hawser_release";
     private static final int VERSION = 1;
 
     public void write(WireWriter out) {
-        out.u8(VERSION).u8(lane.ordinal()).i64(boot).number(serial).string(refusal);
+        out.u8(VERSION).u8(peerChannel.ordinal()).i64(boot).number(serial).string(refusal);
     }
 
     String explainRefusal(int refuser) {
@@ -31,7 +31,7 @@ public record Hello(Lane lane, long boot, long serial, String refusal) {
 
     static Hello read(WireReader in) {
         WireReader.require(in.u8() == VERSION, "unknown link version");
-        Hello hello = new Hello(in.choice(Lane.ALL), in.i64(), in.number(), in.string());
+        Hello hello = new Hello(in.choice(PeerChannel.ALL), in.i64(), in.number(), in.string());
         WireReader.require(hello.refusal.matches("[a-z_]{0,32}"), "bad refusal");
         return hello;
     }

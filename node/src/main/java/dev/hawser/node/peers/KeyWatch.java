@@ -2,12 +2,12 @@ package dev.hawser.node.peers;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.node.keys.KnownTrust;
-import dev.hawser.transport.RefusedException;
+import dev.hawser.transport.PeerRefusedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Holds every open peer connection to the keys in force. Runs on the pulse thread. */
+/** Holds every open peer connection to the keys in force. Runs on the heartbeat thread. */
 final class KeyWatch {
     /** One key cannot fill the port. Two connections are in use; the rest are being replaced. */
     private static final int MAX_CONNECTIONS_EACH = 16;
@@ -56,7 +56,7 @@ final class KeyWatch {
         try {
             trust.peers().check(link.chain);
             return true;
-        } catch (RefusedException e) {
+        } catch (PeerRefusedException e) {
             return false;
         }
     }

@@ -3,9 +3,9 @@ package dev.hawser.node.peers;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.transport.Framed;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Protocol;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One authenticated connection to a peer. {@link PeerLinks} decides, on the pulse thread, what it is used for. */
+/** One authenticated connection to a peer. {@link PeerLinks} decides, on the heartbeat thread, what it is used for. */
 final class Link extends Framed<Consumer<WireWriter>> {
     /** Frames not yet encoded have no size to count, so they are bounded in number. */
     private static final int ROOM_FRAMES = 64;
@@ -40,7 +40,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     private volatile boolean admitted;
     /** A peer that was admitted may be halfway through any frame when it is shut out. */
     private volatile boolean everAdmitted;
-    /** Set on the pulse thread when the link is installed. */
+    /** Set on the heartbeat thread when the link is installed. */
     long serial;
 
     private final PeerLinks links;
@@ -51,7 +51,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     private final AtomicLong framesReceived = new AtomicLong();
     private final AtomicBoolean roomAwaited = new AtomicBoolean();
     private final AtomicBoolean dropped = new AtomicBoolean();
-    private volatile @Nullable Lane lane;
+    private volatile @Nullable PeerChannel lane;
 
     Link(PeerLinks links, LinkHost host, Sockets.Secured secured, boolean dialled, long roomBytes) {
         super(secured.channel());
@@ -165,7 +165,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     @Override
     protected void buffering(int bytes) {
         if (!everAdmitted && bytes > MAX_HELLO_BYTES && isOpen()) {
-            fail(new RefusedException(Refusal.OVERSIZED, "a frame before the link is admitted"));
+            fail(new PeerRefusedException(Refusal.OVERSIZED, "a frame before the link is admitted"));
         }
     }
 
@@ -179,10 +179,10 @@ final class Link extends Framed<Consumer<WireWriter>> {
         framesReceived.incrementAndGet();
         if (lane == null) {
             Hello hello = Hello.read(new WireReader(frame));
-            lane = hello.lane();
-            links.greeter.greeted(this, hello);
-        } else if (admitted && lane == Lane.PULSE) {
-            links.pulsed(this, frame);
+            lane = hello.peerChannel();
+            links.handshake.greeted(this, hello);
+        } else if (admitted && lane == PeerChannel.PULSE) {
+            links.heartbeatSent(this, frame);
         } else if (admitted) {
             host.receive(peer, frame);
             if (host.backlogged() && !paused()) {

@@ -4,7 +4,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.transport.Refusal;
 import java.nio.ByteBuffer;
 
-/** The node as its links see it. Called from the network's threads and the pulse thread. */
+/** The node as its links see it. Called from the network's threads and the heartbeat thread. */
 public interface LinkHost {
     /** The buffer is valid only during the call. */
     void receive(Peer from, ByteBuffer frame);
@@ -18,9 +18,9 @@ public interface LinkHost {
     /** A link has room again, or has been paused for the backlog. */
     void wake();
 
-    byte[] pulse(int to);
+    byte[] heartbeat(int to);
 
-    void heard(Peer from, ByteBuffer pulse);
+    void heard(Peer from, ByteBuffer heartbeat);
 
     void lost(int node);
 

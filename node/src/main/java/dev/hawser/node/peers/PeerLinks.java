@@ -23,8 +23,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one connection for each peer and {@link Lane}. Either side may dial, and the newest connection replaces the one
- * before it, which is also how a new key comes into use without a gap. Every decision is made on the pulse thread.
+ * Keeps one connection for each peer and {@link PeerChannel}. Either side may dial, and the newest connection replaces
+ * the one before it, which is also how a new key comes into use without a gap. Every decision is made on the heartbeat
+ * thread.
  */
 public final class PeerLinks implements AutoCloseable {
     /** One alarm, however many peers say so. */
@@ -38,8 +39,8 @@ public final class PeerLinks implements AutoCloseable {
     private final KeyWatch watch;
     private final EventLoop loop;
     private final Dialler dialler;
-    private final Pulses pulses;
-    final Greeter greeter;
+    private final Heartbeats heartbeats;
+    final PeerHandshake handshake;
     private final Acceptor acceptor;
     private final Map<Integer, PeerState> states = new ConcurrentHashMap<>();
     private final Queue<Link> paused = new ConcurrentLinkedQueue<>();
@@ -48,21 +49,21 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Binds the peer port. Connections are turned away until {@link #start}. */
     public PeerLinks(LinkSettings settings, LinkHost host, KeyRing keys, KnownTrust trust, EventLoopGroup network,
-            EventLoopGroup dataLoops, EventLoop pulseLoop) throws IOException {
+            EventLoopGroup dataLoops, EventLoop heartbeatLoop) throws IOException {
         this.settings = settings;
         this.host = host;
         this.keys = keys;
         watch = new KeyWatch(trust);
-        this.loop = pulseLoop;
+        this.loop = heartbeatLoop;
         dialler = new Dialler(this, settings, host, keys, network, this::control);
-        pulses = new Pulses(settings, host, this::sever);
-        greeter = new Greeter(this, settings, host, keys, watch, pulseLoop, dataLoops);
+        heartbeats = new Heartbeats(settings, host, this::sever);
+        handshake = new PeerHandshake(this, settings, host, keys, watch, heartbeatLoop, dataLoops);
         acceptor = new Acceptor(network, "peers", settings.listen(), () -> keys.current().acceptPeer(), MAX_CONNECTIONS,
                 secured -> open(secured, false), host::refused);
     }
 
     public void start() {
-        control(() -> ticker = loop.scheduleWithFixedDelay(this::tick, 0, settings.pulseMillis(),
+        control(() -> ticker = loop.scheduleWithFixedDelay(this::tick, 0, settings.heartbeatMillis(),
                 TimeUnit.MILLISECONDS));
     }
 
@@ -125,10 +126,10 @@ public final class PeerLinks implements AutoCloseable {
     private void awaitRekeying(Runnable action, long deadline) {
         long rank = keys.current().rank();
         boolean waiting = states.values().stream().filter(state -> state.address != null)
-                .flatMap(state -> Lane.ALL.stream().map(state::link))
+                .flatMap(state -> PeerChannel.ALL.stream().map(state::link))
                 .anyMatch(link -> link != null && link.ownRank < rank);
         if (waiting && !closed && System.nanoTime() - deadline < 0) {
-            loop.schedule(() -> awaitRekeying(action, deadline), settings.pulseMillis(), TimeUnit.MILLISECONDS);
+            loop.schedule(() -> awaitRekeying(action, deadline), settings.heartbeatMillis(), TimeUnit.MILLISECONDS);
         } else {
             action.run();
         }
@@ -173,7 +174,7 @@ public final class PeerLinks implements AutoCloseable {
         try {
             dialler.tickSeeds();
             for (PeerState state : states.values()) {
-                pulses.tick(state);
+                heartbeats.tick(state);
                 maintain(state);
             }
         } catch (RuntimeException e) {
@@ -205,12 +206,12 @@ public final class PeerLinks implements AutoCloseable {
     }
 
     /** Makes a greeted link the one in use for its lane. */
-    void use(PeerState state, Lane lane, Link link) {
-        state.set(lane, link);
-        if (lane == Lane.DATA) {
+    void use(PeerState state, PeerChannel peerChannel, Link link) {
+        state.set(peerChannel, link);
+        if (peerChannel == PeerChannel.DATA) {
             host.linked(state.node);
         }
-        pulses.send(state);
+        heartbeats.send(state);
     }
 
     private void forget(Link link) {
@@ -222,9 +223,9 @@ public final class PeerLinks implements AutoCloseable {
         if (link.equals(state.attempt)) {
             state.dialEnded(false, System.nanoTime());
         }
-        for (Lane lane : Lane.ALL) {
-            if (link.equals(state.link(lane))) {
-                state.set(lane, null);
+        for (PeerChannel peerChannel : PeerChannel.ALL) {
+            if (link.equals(state.link(peerChannel))) {
+                state.set(peerChannel, null);
                 host.lost(state.node);
             }
         }
@@ -233,20 +234,20 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Closes both lanes. */
     void sever(PeerState state) {
-        for (Lane lane : Lane.ALL) {
-            Link link = state.link(lane);
+        for (PeerChannel peerChannel : PeerChannel.ALL) {
+            Link link = state.link(peerChannel);
             if (link != null) {
-                state.set(lane, null);
+                state.set(peerChannel, null);
                 link.cut();
                 host.lost(state.node);
             }
         }
     }
 
-    void pulsed(Link link, ByteBuffer frame) {
-        // A pulse can overtake the connection's move to this thread; another follows.
+    void heartbeatSent(Link link, ByteBuffer frame) {
+        // A heartbeat can overtake the connection's move to this thread; another follows.
         if (loop.inEventLoop()) {
-            pulses.heard(state(link.peer.node()), link, frame);
+            heartbeats.heard(state(link.peer.node()), link, frame);
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What a node knows of its links to one peer. Only the pulse thread touches it, apart from {@link #data}. */
+/** What a node knows of its links to one peer. Only the heartbeat thread touches it, apart from {@link #data}. */
 final class PeerState {
     private static final int REMEMBERED_BOOTS = 8;
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -14,8 +14,8 @@ final class PeerState {
     final int node;
     volatile @Nullable Link data;
     @Nullable
-    Link pulse;
-    /** Whether that link has brought a pulse. The first takes a round trip, as a step of the handshake does. */
+    Link heartbeat;
+    /** Whether that link has brought a heartbeat. The first takes a round trip, as a step of the handshake does. */
     boolean pulsing;
 
     /** Where to dial, if this node wants the links; otherwise they last while the peer wants them. */
@@ -47,15 +47,15 @@ final class PeerState {
     }
 
     @Nullable
-    Link link(Lane lane) {
-        return lane == Lane.DATA ? data : pulse;
+    Link link(PeerChannel peerChannel) {
+        return peerChannel == PeerChannel.DATA ? data : heartbeat;
     }
 
-    void set(Lane lane, @Nullable Link link) {
-        if (lane == Lane.DATA) {
+    void set(PeerChannel peerChannel, @Nullable Link link) {
+        if (peerChannel == PeerChannel.DATA) {
             data = link;
         } else {
-            pulse = link;
+            heartbeat = link;
             pulsing = false;
         }
         missingTicks = 0;

@@ -1,13 +1,15 @@
 package dev.hawser.node.runtime;
 
-import dev.hawser.transport.Turn;
+import dev.hawser.transport.WakeBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
-/** Hands short tasks to a pool in groups, one {@link Turn}'s at a time, so that they share wake-ups and packets. */
+/**
+ * Hands short tasks to a pool in groups, one {@link WakeBatch}'s at a time, so that they share wake-ups and packets.
+ */
 final class BatchingExecutor implements Executor {
     /** A task that waits for the disk holds up the rest of its group. */
     private static final int GROUP = 16;
@@ -23,7 +25,7 @@ final class BatchingExecutor implements Executor {
     @Override
     public void execute(Runnable task) {
         waiting.add(task);
-        Turn.atEnd(dispatch);
+        WakeBatch.atEnd(dispatch);
     }
 
     private void dispatch() {
@@ -36,7 +38,7 @@ final class BatchingExecutor implements Executor {
                 }
                 group.add(task);
             }
-            pool.execute(() -> Turn.of(() -> group.forEach(BatchingExecutor::runAlone)));
+            pool.execute(() -> WakeBatch.of(() -> group.forEach(BatchingExecutor::runAlone)));
         }
     }
 

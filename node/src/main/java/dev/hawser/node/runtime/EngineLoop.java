@@ -1,6 +1,6 @@
 package dev.hawser.node.runtime;
 
-import dev.hawser.transport.Turn;
+import dev.hawser.transport.WakeBatch;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +50,7 @@ public final class EngineLoop {
     }
 
     private void run() {
-        Turn.of(this::step);
+        WakeBatch.of(this::step);
     }
 
     private void step() {

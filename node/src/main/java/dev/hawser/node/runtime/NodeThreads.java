@@ -18,7 +18,7 @@ public final class NodeThreads implements AutoCloseable {
 
     private final EventLoopGroup network;
     private final EventLoopGroup links;
-    private final EventLoopGroup pulses = Sockets.loops("hawser-pulse", 1);
+    private final EventLoopGroup heartbeats = Sockets.loops("hawser-pulse", 1);
     private final EventLoopGroup engines;
     private final ExecutorService logWriters;
     private final ExecutorService housekeeping;
@@ -66,8 +66,8 @@ public final class NodeThreads implements AutoCloseable {
         return links;
     }
 
-    public EventLoop pulses() {
-        return pulses.next();
+    public EventLoop heartbeats() {
+        return heartbeats.next();
     }
 
     public EventLoop engine() {
@@ -100,7 +100,7 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
-        Stream.of(engines, network, links, pulses).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
+        Stream.of(engines, network, links, heartbeats).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(io.netty.util.concurrent.Future::awaitUninterruptibly);
     }

@@ -303,8 +303,9 @@ class ConnectionTest implements Backend {
     /** A connection from a host that has yet to shake hands. */
     private EmbeddedChannel arrive(HandshakeBudget budget, int host) {
         EmbeddedChannel channel = open();
-        channel.pipeline().addFirst(new Newcomer(channel, InetAddress.ofLiteral("192.0.2." + host), budget,
-                ChannelInboundHandlerAdapter::new, refusals::add));
+        channel.pipeline()
+                .addFirst(new UnauthenticatedConnection(channel, InetAddress.ofLiteral("192.0.2." + host), budget,
+                        ChannelInboundHandlerAdapter::new, refusals::add));
         return channel;
     }
 

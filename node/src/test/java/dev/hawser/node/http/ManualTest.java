@@ -76,7 +76,7 @@ class ManualTest {
         Set<String> described = new TreeSet<>();
         openApi.get("paths").properties().forEach(path -> path.getValue().fieldNames()
                 .forEachRemaining(method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey())));
-        assertEquals(new TreeSet<>(HttpServer.assemble(cluster.nodes.node(1)).router().operations()), described);
+        assertEquals(new TreeSet<>(HttpServer.assemble(cluster.nodes.node(1)).endpoints().operations()), described);
 
         cluster.tenant("x", 1);
         cluster.nodes.admin().append("x", "x", List.of(Event.json("x", "", "1")));

@@ -8,14 +8,14 @@ import dev.hawser.api.Event;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.LoopbackPorts;
 import dev.hawser.node.TestCluster;
-import dev.hawser.peer.gate.Ration;
+import dev.hawser.peer.gate.BadSignatureLimiter;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -42,7 +42,7 @@ class ForgingPeerTest {
                     return counters.get(Counters.Kind.FRAMES_RATIONED) > 0;
                 });
             }
-            assertTrue(counters.rejections().total(Rejection.BAD_SIGNATURE) > Ration.BURST);
+            assertTrue(counters.rejections().total(Rejection.BAD_SIGNATURE) > BadSignatureLimiter.BURST);
             // Every majority now needs both node 1 and node 5.
             cluster.startNode(5);
             cluster.awaitWritable();
@@ -54,8 +54,8 @@ class ForgingPeerTest {
     }
 
     private static Frame forge(Signer signer) {
-        Claim claim = new Claim(0, Position.origin(signer.cluster(), 0), 1);
+        CheckpointBody body = new CheckpointBody(0, Position.origin(signer.cluster(), 0), 1);
         return new Frame(signer.cluster(),
-                Collections.nCopies(100, new Message.Attest(0, claim, signer.seal(Hash.ZERO))));
+                Collections.nCopies(100, new Message.Cosignature(0, body, signer.seal(Hash.ZERO))));
     }
 }

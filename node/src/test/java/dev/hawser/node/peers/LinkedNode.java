@@ -31,7 +31,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     final List<String> frames = new CopyOnWriteArrayList<>();
     final List<String> alarms = new CopyOnWriteArrayList<>();
     final AtomicLong receivedBytes = new AtomicLong();
-    final AtomicInteger pulsesHeard = new AtomicInteger();
+    final AtomicInteger heartbeatsHeard = new AtomicInteger();
     final AtomicInteger linkings = new AtomicInteger();
     final AtomicInteger losses = new AtomicInteger();
     volatile boolean backlogged;
@@ -40,7 +40,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     volatile Runnable onFrame = () -> {};
 
     private final EventLoopGroup network = Sockets.loops("test-net", 1);
-    private final EventLoopGroup pulses = Sockets.loops("test-pulse", 1);
+    private final EventLoopGroup heartbeats = Sockets.loops("test-pulse", 1);
 
     LinkedNode(Bundle bundle, String address, List<String> seeds, long silenceMillis) throws IOException {
         NodeConfig config = NodeConfig.load(bundle.config());
@@ -49,7 +49,7 @@ final class LinkedNode implements LinkHost, AutoCloseable {
         trust = new KnownTrust(bundle.keys(), config.cluster());
         keys = new KeyRing(bundle.keys(), config.cluster(), id, trust);
         links = new PeerLinks(new LinkSettings(id, ThreadLocalRandom.current().nextLong(), address, seeds, 20,
-                silenceMillis, 256 << 10), this, keys, trust, network, network, pulses.next());
+                silenceMillis, 256 << 10), this, keys, trust, network, network, heartbeats.next());
         links.start();
     }
 
@@ -84,14 +84,15 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
-    public byte[] pulse(int to) {
+    public byte[] heartbeat(int to) {
         return new byte[]{(byte) to};
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer pulse) {
-        if (pulse.remaining() == 1 && pulse.get() == id && Thread.currentThread().getName().startsWith("test-pulse")) {
-            pulsesHeard.incrementAndGet();
+    public void heard(Peer from, ByteBuffer heartbeat) {
+        if (heartbeat.remaining() == 1 && heartbeat.get() == id
+                && Thread.currentThread().getName().startsWith("test-pulse")) {
+            heartbeatsHeard.incrementAndGet();
         }
     }
 
@@ -117,10 +118,10 @@ final class LinkedNode implements LinkHost, AutoCloseable {
 
     @Override
     public void close() {
-        if (!pulses.isShuttingDown()) {
+        if (!heartbeats.isShuttingDown()) {
             links.close();
             network.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-            pulses.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+            heartbeats.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }
 }

@@ -78,8 +78,8 @@ class PeerLinksTest {
         LinkedNode two = start(2);
         two.want(one);
         one.want(two);
-        // More pulses than fit in the time for which a duplicate lingers.
-        awaitPulses(150, one, two);
+        // More heartbeats than fit in the time for which a duplicate lingers.
+        awaitHeartbeats(150, one, two);
         IntStream.range(0, 1000).forEach(i -> one.send(two, "" + i));
         until("all frames arrive", () -> two.frames.size() == 1000);
         assertEquals(IntStream.range(0, 1000).mapToObj(i -> "1:" + i).toList(), two.frames);
@@ -94,7 +94,7 @@ class PeerLinksTest {
         link(one, two);
         two.close();
         until("the loss is reported", () -> one.losses.get() > 0);
-        awaitPulses(2, one, start(2));
+        awaitHeartbeats(2, one, start(2));
         assertEquals(List.of(), one.alarms);
     }
 
@@ -104,7 +104,7 @@ class PeerLinksTest {
         LinkedNode three = keep(new LinkedNode(cluster.bundles().get(2), LoopbackPorts.next(),
                 List.of(LoopbackPorts.next(), one.address), PATIENT_MILLIS));
         three.enlisted = false;
-        awaitPulses(2, one, three);
+        awaitHeartbeats(2, one, three);
         assertEquals(Set.of(1), three.links.linked().keySet());
     }
 
@@ -124,11 +124,11 @@ class PeerLinksTest {
         rekeyed.await();
         until("both show new keys", () -> one.links.linked().equals(Map.of(2, KeyRank.of(1, 2)))
                 && two.links.linked().equals(Map.of(1, KeyRank.of(1, 2))));
-        awaitPulses(20, one, two);
+        awaitHeartbeats(20, one, two);
         for (LinkedNode node : List.of(one, two)) {
             retire(node, new KnownTrust.Facts(List.of(authority.ca(), next.ca()), 1, Map.of()));
         }
-        awaitPulses(20, one, two);
+        awaitHeartbeats(20, one, two);
         assertEquals(0, one.losses.get() + two.losses.get());
     }
 
@@ -159,7 +159,7 @@ class PeerLinksTest {
     void aLinkThatIsCutHalfwayThroughAFrameIsNotCalledOversized() throws Exception {
         LinkedNode one = start(1);
         WireWriter hello = new WireWriter();
-        new Hello(Lane.DATA, 7, 1, "").write(hello);
+        new Hello(PeerChannel.DATA, 7, 1, "").write(hello);
         Channel link = Sockets.dial(strangers.next(),
                 nodeKey(authority, cluster.genesis().cluster(), 3).dialling(one.trust.peers()), one.address, 5000,
                 secured -> secured.channel()).join();
@@ -205,7 +205,7 @@ class PeerLinksTest {
         LinkedNode two = keep(new LinkedNode(cluster.bundles().get(1), LoopbackPorts.next(), List.of(), 500));
         SwallowingProxy proxy = keep(new SwallowingProxy(two.address, 0));
         one.links.connect(Map.of(2, proxy.address));
-        awaitPulses(2, one, two);
+        awaitHeartbeats(2, one, two);
         proxy.swallow(lane);
         two.send(one, "perhaps lost");
         until("a new data lane", () -> one.linkings.get() > 1 && two.linkings.get() > 1);
@@ -216,15 +216,15 @@ class PeerLinksTest {
     }
 
     @Test
-    void aLinkIsMadeWhenItsFirstPulseTakesLongerThanTheSilenceAllowed() throws IOException {
+    void aLinkIsMadeWhenItsFirstHeartbeatTakesLongerThanTheSilenceAllowed() throws IOException {
         LinkedNode one = start(1);
         LinkedNode two = keep(new LinkedNode(cluster.bundles().get(1), LoopbackPorts.next(), List.of(), 100));
         one.links.connect(Map.of(2, keep(new SwallowingProxy(two.address, 300)).address));
-        awaitPulses(2, two);
+        awaitHeartbeats(2, two);
     }
 
     @Test
-    void aBackloggedPeerFillsTheLinkButStillHearsPulses() throws IOException {
+    void aBackloggedPeerFillsTheLinkButStillHearsHeartbeats() throws IOException {
         LinkedNode one = start(1);
         LinkedNode two = start(2);
         link(one, two);
@@ -232,7 +232,7 @@ class PeerLinksTest {
         byte[] padding = new byte[1 << 20];
         for (int i = 0; i < 200; i++) {
             one.links.send(2, out -> out.string("bulk").raw(padding));
-            awaitPulses(i % 10 == 0 ? 1 : 0, two);
+            awaitHeartbeats(i % 10 == 0 ? 1 : 0, two);
         }
         assertFalse(one.links.hasRoom(2));
         two.backlogged = false;
@@ -301,7 +301,7 @@ class PeerLinksTest {
             try (Socket silent = new Socket()) {
                 long before = one.refusals.count(Refusal.HANDSHAKE_RATE);
                 silent.connect(Addresses.resolve(one.address));
-                awaitPulses(1, one);
+                awaitHeartbeats(1, one);
                 refusedWhileSilent = one.refusals.count(Refusal.HANDSHAKE_RATE) > before;
             }
         }
@@ -362,13 +362,13 @@ class PeerLinksTest {
 
     private static void link(LinkedNode dialler, LinkedNode other) {
         dialler.want(other);
-        awaitPulses(2, dialler, other);
+        awaitHeartbeats(2, dialler, other);
     }
 
-    private static void awaitPulses(int count, LinkedNode... nodes) {
+    private static void awaitHeartbeats(int count, LinkedNode... nodes) {
         for (LinkedNode node : nodes) {
-            int target = node.pulsesHeard.get() + count;
-            until("node " + node.id + " hears pulses", () -> node.pulsesHeard.get() >= target);
+            int target = node.heartbeatsHeard.get() + count;
+            until("node " + node.id + " hears pulses", () -> node.heartbeatsHeard.get() >= target);
         }
     }
 }

@@ -7,14 +7,14 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -51,14 +51,14 @@ public final class Gate {
     private final Membership membership;
     private final Proofs proofs;
     private final Rejections rejections;
-    private final Ration ration;
+    private final BadSignatureLimiter limiter;
 
-    public Gate(int self, Membership membership, Proofs proofs, Rejections rejections, Ration ration) {
+    public Gate(int self, Membership membership, Proofs proofs, Rejections rejections, BadSignatureLimiter limiter) {
         this.self = self;
         this.membership = membership;
         this.proofs = proofs;
         this.rejections = rejections;
-        this.ration = ration;
+        this.limiter = limiter;
     }
 
     /** Returns the frame's messages that pass, and counts the others. */
@@ -85,7 +85,7 @@ public final class Gate {
                 passed.add(new Verified(from, message, costSignature));
             } else {
                 rejections.count(from.node(), rejection);
-                ration.refused(from, rejection, costSignature);
+                limiter.refused(from, rejection, costSignature);
             }
         }
         return passed;
@@ -122,25 +122,26 @@ public final class Gate {
         return switch (message) {
             case Message.Ack ack -> ack.synced().term() > ack.term() ? Rejection.FALSE_ACK : null;
             case Message.Append append -> checkAppend(append);
-            case Message.ShowTerm show -> checkProof(show.shard(), show.proof());
-            case Message.Canvass canvass -> checkCanvass(from, canvass);
-            case Message.Grant grant -> grant.ballot().shard() != grant.shard()
+            case Message.AnnounceTerm show -> checkProof(show.shard(), show.proof());
+            case Message.VoteRequest voteRequest -> checkVoteRequest(from, voteRequest);
+            case Message.VoteResponse voteResponse -> voteResponse.ballot().shard() != voteResponse.shard()
                     ? Rejection.WRONG_SHARD
-                    : checkOwnSeal(from, grant.vote().seal(),
-                            grant.ballot().digest(membership.cluster(), grant.vote().voice()));
-            case Message.AskAttest ask -> ask.claim().shard() != ask.shard() ? Rejection.WRONG_SHARD : null;
-            case Message.Attest attest -> attest.claim().shard() != attest.shard()
+                    : checkOwnSeal(from, voteResponse.vote().seal(),
+                            voteResponse.ballot().digest(membership.cluster(), voteResponse.vote().incarnation()));
+            case Message.CosignRequest ask -> ask.body().shard() != ask.shard() ? Rejection.WRONG_SHARD : null;
+            case Message.Cosignature cosignature -> cosignature.body().shard() != cosignature.shard()
                     ? Rejection.WRONG_SHARD
-                    : checkOwnSeal(from, attest.seal(), attest.claim().digest(membership.cluster()));
-            case Message.Proven proven -> proven.checkpoint().claim().shard() != proven.shard()
-                    ? Rejection.WRONG_SHARD
-                    : proofs.check(proven.checkpoint());
-            case Message.Copy copy -> checkRun(copy.shard(), copy.run());
+                    : checkOwnSeal(from, cosignature.seal(), cosignature.body().digest(membership.cluster()));
+            case Message.CheckpointMessage checkpointMessage ->
+                checkpointMessage.checkpoint().body().shard() != checkpointMessage.shard()
+                        ? Rejection.WRONG_SHARD
+                        : proofs.check(checkpointMessage.checkpoint());
+            case Message.RepairResponse repairResponse -> checkRun(repairResponse.shard(), repairResponse.batch());
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
                     : proofs.check(vouched.vouch());
             // These claim nothing.
-            case Message.Probe _,Message.Resign _,Message.Fetch _,Message.Pull _ -> null;
+            case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.Pull _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };
@@ -148,81 +149,85 @@ public final class Gate {
 
     private @Nullable Rejection checkAppend(Message.Append append) {
         Position before = null;
-        for (Run run : append.runs()) {
-            Rejection rejection = checkRun(append.shard(), run);
+        for (SealedBatch batch : append.batches()) {
+            Rejection rejection = checkRun(append.shard(), batch);
             if (rejection != null) {
                 return rejection;
             }
             // An earlier term's entry may have committed before its tenant was known, so it has to be let through.
-            if (run.first().term() == append.term() && !belongs(append.shard(), run)) {
+            if (batch.first().term() == append.term() && !belongs(append.shard(), batch)) {
                 return Rejection.WRONG_SHARD;
             }
-            if (run.last().term() > append.term()) {
+            if (batch.last().term() > append.term()) {
                 return Rejection.UNPROVEN_TERM;
             }
-            if (before != null && !run.first().follows(before)) {
+            if (before != null && !batch.first().follows(before)) {
                 return Rejection.BROKEN_CHAIN;
             }
-            before = run.last().position();
+            before = batch.last().position();
         }
         return before == null ? Rejection.MALFORMED : null;
     }
 
-    private boolean belongs(int shard, Run run) {
-        for (Entry entry : run.entries()) {
-            if (entry.body() instanceof Batch batch && !membership.belongs(shard, batch.draft())) {
+    private boolean belongs(int shard, SealedBatch batch) {
+        for (Entry entry : batch.entries()) {
+            if (entry.body() instanceof EventBatch eventBatch && !membership.belongs(shard, eventBatch.unsequenced())) {
                 return false;
             }
         }
         return true;
     }
 
-    private @Nullable Rejection checkRun(int shard, Run run) {
-        if (run.weight() > Run.MAX_WEIGHT) {
+    private @Nullable Rejection checkRun(int shard, SealedBatch batch) {
+        if (batch.weight() > SealedBatch.MAX_WEIGHT) {
             return Rejection.MALFORMED;
         }
         Position before = null;
-        for (Entry entry : run.entries()) {
+        for (Entry entry : batch.entries()) {
             if (entry.shard() != shard) {
                 return Rejection.WRONG_SHARD;
             }
             // Later leaders count on from a version, so it must leave them room for as long as the log can grow.
-            if (entry.body() instanceof Batch batch
-                    && (batch.lastVersion() - 1) / Limits.APPEND_EVENTS >= entry.index()) {
+            if (entry.body() instanceof EventBatch eventBatch
+                    && (eventBatch.lastVersion() - 1) / Limits.APPEND_EVENTS >= entry.index()) {
                 return Rejection.MALFORMED;
             }
             if (before != null && !(entry.follows(before) && entry.term() == before.term())) {
                 return Rejection.BROKEN_CHAIN;
             }
-            if (entry.body() instanceof Control && run.entries().size() > 1) {
+            if (entry.body() instanceof ControlEntry && batch.entries().size() > 1) {
                 return Rejection.MALFORMED;
             }
             before = entry.position();
         }
-        Rejection unsealed = proofs.check(run.seal(), run.last().hash());
+        Rejection unsealed = proofs.check(batch.seal(), batch.last().hash());
         if (unsealed != null) {
             return unsealed;
         }
-        return run.first().body() instanceof Control control ? checkControl(shard, run.first().term(), control) : null;
+        return batch.first().body() instanceof ControlEntry controlEntry
+                ? checkControl(shard, batch.first().term(), controlEntry)
+                : null;
     }
 
-    private @Nullable Rejection checkControl(int shard, long term, Control control) {
-        Roster roster = control.roster();
-        if (!roster.voters().equals(membership.voters(shard, roster.generation()))
-                || !roster.incoming().equals(membership.voters(shard, roster.target()))) {
+    private @Nullable Rejection checkControl(int shard, long term, ControlEntry controlEntry) {
+        Configuration configuration = controlEntry.configuration();
+        if (!configuration.voters().equals(membership.voters(shard, configuration.generation()))
+                || !configuration.incoming().equals(membership.voters(shard, configuration.target()))) {
             return Rejection.UNORDERED_ROSTER;
         }
-        return provesLeader(control.proof(), term) ? checkProof(shard, control.proof()) : Rejection.UNPROVEN_TERM;
+        return provesLeader(controlEntry.proof(), term)
+                ? checkProof(shard, controlEntry.proof())
+                : Rejection.UNPROVEN_TERM;
     }
 
-    private @Nullable Rejection checkProof(int shard, TermProof proof) {
+    private @Nullable Rejection checkProof(int shard, ElectionCertificate proof) {
         return proof.ballot().shard() != shard ? Rejection.WRONG_SHARD : proofs.check(proof);
     }
 
-    private @Nullable Rejection checkCanvass(int from, Message.Canvass canvass) {
-        Ballot ballot = canvass.ballot();
-        TermProof basis = canvass.basis();
-        if (ballot.shard() != canvass.shard()) {
+    private @Nullable Rejection checkVoteRequest(int from, Message.VoteRequest voteRequest) {
+        Ballot ballot = voteRequest.ballot();
+        ElectionCertificate basis = voteRequest.basis();
+        if (ballot.shard() != voteRequest.shard()) {
             return Rejection.WRONG_SHARD;
         }
         if (ballot.candidate() != from) {
@@ -231,14 +236,14 @@ public final class Gate {
         if (!stands(from, ballot)) {
             return Rejection.UNORDERED_ROSTER;
         }
-        boolean based = ballot.binding()
-                ? basis != null && !basis.ballot().binding() && basis.ballot().asBinding().equals(ballot)
+        boolean based = !ballot.preVote()
+                ? basis != null && basis.ballot().preVote() && basis.ballot().asBinding().equals(ballot)
                 : ballot.term() == 1 + (basis == null ? ballot.last().term() : basis.ballot().term());
         if (!based) {
             return Rejection.UNPROVEN_TERM;
         }
-        Rejection rejection = checkLastPosition(canvass);
-        return rejection != null || basis == null ? rejection : checkProof(canvass.shard(), basis);
+        Rejection rejection = checkLastPosition(voteRequest);
+        return rejection != null || basis == null ? rejection : checkProof(voteRequest.shard(), basis);
     }
 
     private boolean stands(int node, Ballot ballot) {
@@ -247,23 +252,25 @@ public final class Gate {
         return voters != null && next != null && (voters.contains(node) || next.contains(node));
     }
 
-    private @Nullable Rejection checkLastPosition(Message.Canvass canvass) {
-        Position last = canvass.ballot().last();
-        Tip tip = canvass.tip();
-        TermProof tipTerm = canvass.tipTerm();
-        if (tip == null || tipTerm == null) {
-            boolean empty = tip == null && tipTerm == null
-                    && last.equals(Position.origin(membership.cluster(), canvass.shard()));
+    private @Nullable Rejection checkLastPosition(Message.VoteRequest voteRequest) {
+        Position last = voteRequest.ballot().last();
+        SignedHead signedHead = voteRequest.tip();
+        ElectionCertificate headTerm = voteRequest.headTerm();
+        if (signedHead == null || headTerm == null) {
+            boolean empty = signedHead == null && headTerm == null
+                    && last.equals(Position.origin(membership.cluster(), voteRequest.shard()));
             return empty ? null : Rejection.UNPROVEN_POSITION;
         }
-        boolean borneOut = tip.header().shard() == canvass.shard()
-                && tip.header().position(membership.cluster()).equals(last) && provesLeader(tipTerm, last.term())
-                && tipTerm.ballot().candidate() == tip.seal().node() && proofs.verifies(tip.seal(), last.hash());
-        return borneOut ? checkProof(canvass.shard(), tipTerm) : Rejection.UNPROVEN_POSITION;
+        boolean borneOut = signedHead.header().shard() == voteRequest.shard()
+                && signedHead.header().position(membership.cluster()).equals(last)
+                && provesLeader(headTerm, last.term())
+                && headTerm.ballot().candidate() == signedHead.seal().node()
+                && proofs.verifies(signedHead.seal(), last.hash());
+        return borneOut ? checkProof(voteRequest.shard(), headTerm) : Rejection.UNPROVEN_POSITION;
     }
 
-    private static boolean provesLeader(TermProof proof, long term) {
-        return proof.ballot().binding() && proof.ballot().term() == term;
+    private static boolean provesLeader(ElectionCertificate proof, long term) {
+        return !proof.ballot().preVote() && proof.ballot().term() == term;
     }
 
     private @Nullable Rejection checkOwnSeal(int from, Seal seal, Hash statement) {

@@ -8,8 +8,8 @@ import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
@@ -54,7 +54,7 @@ public final class Proofs {
     }
 
     /** A term outlives the keys and members that elected it, so their retirement is judged against the shard's log. */
-    public @Nullable Rejection check(TermProof proof) {
+    public @Nullable Rejection check(ElectionCertificate proof) {
         Ballot ballot = proof.ballot();
         List<Seal> signers = proof.votes().stream().map(Vote::seal).toList();
         Rejection shortfall = checkMajority(ballot.shard(), ballot.electorate().generation(), signers);
@@ -65,7 +65,7 @@ public final class Proofs {
             return shortfall;
         }
         for (Vote vote : proof.votes()) {
-            Rejection rejection = check(vote.seal(), ballot.digest(membership.cluster(), vote.voice()));
+            Rejection rejection = check(vote.seal(), ballot.digest(membership.cluster(), vote.incarnation()));
             if (rejection != null) {
                 return rejection;
             }
@@ -75,8 +75,8 @@ public final class Proofs {
 
     /** A checkpoint is made on demand, so it must come from the members and keys in force now. */
     public @Nullable Rejection check(Checkpoint checkpoint) {
-        Claim claim = checkpoint.claim();
-        return checkCurrent(claim.shard(), claim.generation(), checkpoint.seals(), claim.digest(membership.cluster()));
+        CheckpointBody body = checkpoint.body();
+        return checkCurrent(body.shard(), body.generation(), checkpoint.seals(), body.digest(membership.cluster()));
     }
 
     /** Checks that a majority of a generation in force sealed the statement, with keys in force. */

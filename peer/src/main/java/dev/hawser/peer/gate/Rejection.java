@@ -20,7 +20,7 @@ public enum Rejection {
     BROKEN_CHAIN,
     /** A proof lacks a majority. */
     NO_QUORUM,
-    /** A roster is not one that the directory ordered, as far as this node knows. */
+    /** A configuration is not one that the directory ordered, as far as this node knows. */
     UNORDERED_ROSTER,
     /** A term that is already over. */
     STALE_TERM,

@@ -1,32 +1,32 @@
 package dev.hawser.peer.message;
 
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
-import dev.hawser.peer.message.Message.AskAttest;
-import dev.hawser.peer.message.Message.Attest;
-import dev.hawser.peer.message.Message.Canvass;
-import dev.hawser.peer.message.Message.Copy;
+import dev.hawser.peer.message.Message.CheckpointMessage;
+import dev.hawser.peer.message.Message.CosignRequest;
+import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Deltas;
-import dev.hawser.peer.message.Message.Fetch;
-import dev.hawser.peer.message.Message.Grant;
 import dev.hawser.peer.message.Message.Probe;
-import dev.hawser.peer.message.Message.Proven;
 import dev.hawser.peer.message.Message.Pull;
+import dev.hawser.peer.message.Message.RepairRequest;
+import dev.hawser.peer.message.Message.RepairResponse;
 import dev.hawser.peer.message.Message.Report;
 import dev.hawser.peer.message.Message.Resign;
-import dev.hawser.peer.message.Message.ShowTerm;
+import dev.hawser.peer.message.Message.VoteRequest;
+import dev.hawser.peer.message.Message.VoteResponse;
 import dev.hawser.peer.message.Message.Vouched;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.MalformedException;
@@ -89,21 +89,21 @@ public record Frame(Hash cluster, List<Message> messages) {
 
     private static void writeBody(Message message, WireWriter out) {
         switch (message) {
-            case Ack m -> m.voice().write(m.synced().write(start(0, m, out).number(m.term())))
+            case Ack m -> m.incarnation().write(m.synced().write(start(0, m, out).number(m.term())))
                     .number(m.resendAfter() + 1).bool(m.wantsProof()).number(m.echo());
-            case Append m -> start(1, m, out).number(m.term()).list(m.runs(), Run::write);
-            case ShowTerm m -> m.proof().write(start(2, m, out).number(m.sent()));
+            case Append m -> start(1, m, out).number(m.term()).list(m.batches(), SealedBatch::write);
+            case AnnounceTerm m -> m.proof().write(start(2, m, out).number(m.sent()));
             case Probe m -> start(3, m, out).number(m.id());
-            case Canvass m -> m.ballot().write(start(4, m, out)).optional(m.tip(), Tip::write)
-                    .optional(m.tipTerm(), TermProof::write).optional(m.basis(), TermProof::write)
+            case VoteRequest m -> m.ballot().write(start(4, m, out)).optional(m.tip(), SignedHead::write)
+                    .optional(m.headTerm(), ElectionCertificate::write).optional(m.basis(), ElectionCertificate::write)
                     .number(m.directoryVersion());
-            case Grant m -> m.vote().write(m.ballot().write(start(5, m, out)));
+            case VoteResponse m -> m.vote().write(m.ballot().write(start(5, m, out)));
             case Resign m -> start(6, m, out).number(m.term()).number(m.successor());
-            case AskAttest m -> m.claim().write(start(7, m, out));
-            case Attest m -> m.seal().write(m.claim().write(start(8, m, out)));
-            case Proven m -> m.checkpoint().write(start(9, m, out));
-            case Fetch m -> start(10, m, out).number(m.index());
-            case Copy m -> m.run().write(start(11, m, out));
+            case CosignRequest m -> m.body().write(start(7, m, out));
+            case Cosignature m -> m.seal().write(m.body().write(start(8, m, out)));
+            case CheckpointMessage m -> m.checkpoint().write(start(9, m, out));
+            case RepairRequest m -> start(10, m, out).number(m.index());
+            case RepairResponse m -> m.batch().write(start(11, m, out));
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -117,20 +117,20 @@ public record Frame(Hash cluster, List<Message> messages) {
 
     private static @Nullable Message read(WireReader in, FrameEntries entries) {
         return switch (in.u8()) {
-            case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Voice.read(in), in.number() - 1,
+            case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Incarnation.read(in), in.number() - 1,
                     in.bool(), in.number());
             case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readRun));
-            case 2 -> new ShowTerm(Shards.read(in), in.number(), TermProof.read(in));
+            case 2 -> new AnnounceTerm(Shards.read(in), in.number(), ElectionCertificate.read(in));
             case 3 -> new Probe(Shards.read(in), in.number());
-            case 4 -> new Canvass(Shards.read(in), Ballot.read(in), in.optional(Tip::read),
-                    in.optional(TermProof::read), in.optional(TermProof::read), in.number());
-            case 5 -> new Grant(Shards.read(in), Ballot.read(in), Vote.read(in));
+            case 4 -> new VoteRequest(Shards.read(in), Ballot.read(in), in.optional(SignedHead::read),
+                    in.optional(ElectionCertificate::read), in.optional(ElectionCertificate::read), in.number());
+            case 5 -> new VoteResponse(Shards.read(in), Ballot.read(in), Vote.read(in));
             case 6 -> new Resign(Shards.read(in), in.number(), in.smallNumber());
-            case 7 -> new AskAttest(Shards.read(in), Claim.read(in));
-            case 8 -> new Attest(Shards.read(in), Claim.read(in), Seal.read(in));
-            case 9 -> new Proven(Shards.read(in), Checkpoint.read(in));
-            case 10 -> new Fetch(Shards.read(in), in.number());
-            case 11 -> new Copy(Shards.read(in), entries.readRun(in));
+            case 7 -> new CosignRequest(Shards.read(in), CheckpointBody.read(in));
+            case 8 -> new Cosignature(Shards.read(in), CheckpointBody.read(in), Seal.read(in));
+            case 9 -> new CheckpointMessage(Shards.read(in), Checkpoint.read(in));
+            case 10 -> new RepairRequest(Shards.read(in), in.number());
+            case 11 -> new RepairResponse(Shards.read(in), entries.readRun(in));
             case 12 -> new Pull(in.number());
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));

@@ -3,7 +3,7 @@ package dev.hawser.peer.message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.WireReader;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +18,10 @@ final class FrameEntries implements Function<WireReader, Entry> {
         this.cluster = cluster;
     }
 
-    Run readRun(WireReader in) {
-        Run run = Run.read(in, this);
-        lastSeal = lastSeal == null ? run.seal() : run.seal().sharing(lastSeal);
-        return new Run(run.entries(), lastSeal);
+    SealedBatch readRun(WireReader in) {
+        SealedBatch batch = SealedBatch.read(in, this);
+        lastSeal = lastSeal == null ? batch.seal() : batch.seal().sharing(lastSeal);
+        return new SealedBatch(batch.entries(), lastSeal);
     }
 
     @Override

@@ -2,13 +2,13 @@ package dev.hawser.peer.message;
 
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
 import java.util.List;
@@ -27,12 +27,12 @@ public sealed interface Message {
     }
 
     /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
-    record Append(int shard, long term, List<Run> runs) implements ForShard {
+    record Append(int shard, long term, List<SealedBatch> batches) implements ForShard {
         @Override
         public int entryWeight() {
             int weight = 0;
-            for (Run run : runs) {
-                weight += run.weight();
+            for (SealedBatch batch : batches) {
+                weight += batch.weight();
             }
             return weight;
         }
@@ -43,7 +43,7 @@ public sealed interface Message {
      *
      * @param sent how far the leader thinks it has sent; a receiver that has less asks for the rest
      */
-    record ShowTerm(int shard, long sent, TermProof proof) implements ForShard {}
+    record AnnounceTerm(int shard, long sent, ElectionCertificate proof) implements ForShard {}
 
     /**
      * The sender's last synced entry. It counts towards a commit only if that entry is of {@code term}.
@@ -52,7 +52,8 @@ public sealed interface Message {
      * @param wantsProof asks the leader for a checkpoint
      * @param echo the id of the {@link Probe} that this answers, or 0
      */
-    record Ack(int shard, long term, Position synced, Voice voice, long resendAfter, boolean wantsProof, long echo)
+    record Ack(int shard, long term, Position synced, Incarnation incarnation, long resendAfter, boolean wantsProof,
+            long echo)
             implements
                 ForShard {}
 
@@ -67,37 +68,37 @@ public sealed interface Message {
     /**
      * Asks for a pre-vote or a vote.
      *
-     * @param tip with {@code tipTerm}, the evidence for the ballot's last position; null for an empty log
+     * @param tip with {@code headTerm}, the evidence for the ballot's last position; null for an empty log
      * @param basis for a binding ballot, its pre-votes; otherwise the proof of the term before, unless that is
-     *     {@code tipTerm}
+     *     {@code headTerm}
      * @param directoryVersion the candidate's, if it is not sure; voters that know more refuse it
      */
-    record Canvass(int shard, Ballot ballot, @Nullable Tip tip, @Nullable TermProof tipTerm,
-            @Nullable TermProof basis, long directoryVersion) implements ForShard {}
+    record VoteRequest(int shard, Ballot ballot, @Nullable SignedHead tip, @Nullable ElectionCertificate headTerm,
+            @Nullable ElectionCertificate basis, long directoryVersion) implements ForShard {}
 
-    /** Answers a {@link Canvass}. */
-    record Grant(int shard, Ballot ballot, Vote vote) implements ForShard {}
+    /** Answers a {@link VoteRequest}. */
+    record VoteResponse(int shard, Ballot ballot, Vote vote) implements ForShard {}
 
     /** The leader gives up its term, and names who should stand first, or 0. */
     record Resign(int shard, long term, int successor) implements ForShard {}
 
     /** Asks for a seal on a claim, to build a checkpoint. */
-    record AskAttest(int shard, Claim claim) implements ForShard {}
+    record CosignRequest(int shard, CheckpointBody body) implements ForShard {}
 
-    /** Answers an {@link AskAttest}. */
-    record Attest(int shard, Claim claim, Seal seal) implements ForShard {}
+    /** Answers an {@link CosignRequest}. */
+    record Cosignature(int shard, CheckpointBody body, Seal seal) implements ForShard {}
 
     /** A checkpoint for a replica that cannot derive the commit from acks. */
-    record Proven(int shard, Checkpoint checkpoint) implements ForShard {}
+    record CheckpointMessage(int shard, Checkpoint checkpoint) implements ForShard {}
 
     /** Asks for the run that holds a committed entry, because the sender's copy is damaged. */
-    record Fetch(int shard, long index) implements ForShard {}
+    record RepairRequest(int shard, long index) implements ForShard {}
 
-    /** Answers a {@link Fetch}. */
-    record Copy(int shard, Run run) implements ForShard {
+    /** Answers a {@link RepairRequest}. */
+    record RepairResponse(int shard, SealedBatch batch) implements ForShard {
         @Override
         public int entryWeight() {
-            return run.weight();
+            return batch.weight();
         }
     }
 
@@ -118,7 +119,7 @@ public sealed interface Message {
     /**
      * Passed from node to node towards the directory's leader: a finished move, say. It carries its own evidence.
      *
-     * @param byMap whether its way is chosen from the directory, and not from what pulses say
+     * @param byMap whether its way is chosen from the directory, and not from what heartbeats say
      */
     record Report(int hopsLeft, boolean byMap, byte[] record) implements Message {}
 }

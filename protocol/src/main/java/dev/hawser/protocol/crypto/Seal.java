@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param turns bit {@code i} is set if {@code path[i]} is the left sibling
  */
-public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> path) {
+public record Seal(KeyCertificate signer, byte[] signature, int turns, List<Hash> path) {
     static final int MAX_DEPTH = 24;
 
     public int node() {
@@ -42,7 +42,7 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
     }
 
     /** What the key itself signs. */
-    static Hash signedDigest(Hash cluster, Enrolment signer, Hash root) {
+    static Hash signedDigest(Hash cluster, KeyCertificate signer, Hash root) {
         return Sha256.of(root.write(cluster.write(Domain.SEAL.begin()).number(signer.node()).number(signer.rank())));
     }
 
@@ -59,7 +59,7 @@ public record Seal(Enrolment signer, byte[] signature, int turns, List<Hash> pat
     }
 
     public static Seal read(WireReader in) {
-        Seal seal = new Seal(Enrolment.read(in), in.raw(SigningKey.SIGNATURE_BYTES), in.smallNumber(),
+        Seal seal = new Seal(KeyCertificate.read(in), in.raw(SigningKey.SIGNATURE_BYTES), in.smallNumber(),
                 MerklePath.read(in));
         WireReader.require(seal.turns >>> seal.path.size() == 0, "turns past the path");
         return seal;

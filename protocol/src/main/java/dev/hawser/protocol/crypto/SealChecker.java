@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SealChecker {
     public static final int FEW_SIGNATURES = 512;
 
-    private record Checked(Hash root, Enrolment signer, byte[] signature) {}
+    private record Checked(Hash root, KeyCertificate signer, byte[] signature) {}
 
     /** A flush's statements arrive in order, so each shares its signature and most of its path with the one before. */
     private static final class Recent implements Seal.Branches {
@@ -35,7 +35,7 @@ public final class SealChecker {
     private final ThreadLocal<Recent> recent = ThreadLocal.withInitial(Recent::new);
     private final Hash cluster;
     private final IntFunction<@Nullable VerifyingKey> authorities;
-    private final Map<Enrolment, VerifyingKey.Verifier> enrolled = new ConcurrentHashMap<>();
+    private final Map<KeyCertificate, VerifyingKey.Verifier> enrolled = new ConcurrentHashMap<>();
     private final CheckedSeals checked;
     private final Ed25519Library library;
 
@@ -84,14 +84,14 @@ public final class SealChecker {
         return recent.get().signaturesChecked;
     }
 
-    private VerifyingKey.@Nullable Verifier verifier(Enrolment enrolment) {
-        VerifyingKey.Verifier verifier = enrolled.get(enrolment);
+    private VerifyingKey.@Nullable Verifier verifier(KeyCertificate keyCertificate) {
+        VerifyingKey.Verifier verifier = enrolled.get(keyCertificate);
         if (verifier == null) {
-            VerifyingKey authority = authorities.apply(KeyRank.authority(enrolment.rank()));
+            VerifyingKey authority = authorities.apply(KeyRank.authority(keyCertificate.rank()));
             if (authority != null
-                    && library.verifier(authority).signed(enrolment.digest(cluster), enrolment.signature())) {
-                verifier = library.verifier(enrolment.key());
-                enrolled.put(enrolment, verifier);
+                    && library.verifier(authority).signed(keyCertificate.digest(cluster), keyCertificate.signature())) {
+                verifier = library.verifier(keyCertificate.key());
+                enrolled.put(keyCertificate, verifier);
             }
         }
         return verifier;

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A node's key in use, with its enrolment. */
-public record Signer(Hash cluster, Enrolment enrolment, SigningKey key) {
+public record Signer(Hash cluster, KeyCertificate keyCertificate, SigningKey key) {
     public Seal seal(Hash statement) {
         return seal(List.of(statement)).get(0);
     }
@@ -21,7 +21,7 @@ public record Signer(Hash cluster, Enrolment enrolment, SigningKey key) {
             }
             level = parents;
         }
-        byte[] signature = key.sign(Seal.signedDigest(cluster, enrolment, level[0]));
+        byte[] signature = key.sign(Seal.signedDigest(cluster, keyCertificate, level[0]));
         List<Seal> seals = new ArrayList<>(statements.size());
         for (int leaf = 0; leaf < statements.size(); leaf++) {
             List<Hash> path = new ArrayList<>(levels.size());
@@ -33,7 +33,7 @@ public record Signer(Hash cluster, Enrolment enrolment, SigningKey key) {
                     path.add(levels.get(depth)[at ^ 1]);
                 }
             }
-            seals.add(new Seal(enrolment, signature, turns, path));
+            seals.add(new Seal(keyCertificate, signature, turns, path));
         }
         return seals;
     }

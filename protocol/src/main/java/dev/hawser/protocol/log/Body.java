@@ -6,7 +6,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** What an entry holds: a tenant's events, or a statement about the shard itself. */
-public sealed interface Body permits Batch, Control {
+public sealed interface Body permits EventBatch, ControlEntry {
     Hash digest();
 
     /** The secret id of the tenant that owns the entry; zero for the cluster's own entries. */
@@ -18,6 +18,6 @@ public sealed interface Body permits Batch, Control {
     void write(WireWriter out);
 
     static Body read(WireReader in) {
-        return in.bool() ? Control.read(in) : Batch.read(in);
+        return in.bool() ? ControlEntry.read(in) : EventBatch.read(in);
     }
 }

@@ -2,7 +2,7 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.HardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param committed the last entry known to be committed: the end of a run, or the origin
  * @param tail every entry after that, in order, one list for each run
- * @param controls the newest committed {@link Control} entry, if there is one, then all those in the tail
+ * @param controls the newest committed {@link ControlEntry} entry, if there is one, then all those in the tail
  * @param tip the end of the log, or null if it is empty
  */
-public record SavedReplica(Promise promise, Position committed, List<List<Position>> tail, List<Entry> controls,
-        @Nullable Tip tip) {
-    public static SavedReplica empty(Hash cluster, int shard, Promise promise) {
-        return new SavedReplica(promise, Position.origin(cluster, shard), List.of(), List.of(), null);
+public record SavedReplica(HardState hardState, Position committed, List<List<Position>> tail, List<Entry> controls,
+        @Nullable SignedHead tip) {
+    public static SavedReplica empty(Hash cluster, int shard, HardState hardState) {
+        return new SavedReplica(hardState, Position.origin(cluster, shard), List.of(), List.of(), null);
     }
 }

@@ -12,26 +12,26 @@ import dev.hawser.wire.WireWriter;
  * What a voter signs for. It names the candidate's incarnation, so votes die with it, and the candidate's last entry,
  * which the term's first entry must link to.
  *
- * @param binding false for a pre-vote, which only allows the election to start
+ * @param preVote a pre-vote only allows the election to start. The encoded flag is set for a real vote.
  */
-public record Ballot(int shard, long term, boolean binding, int candidate, long candidateNonce, Position last,
+public record Ballot(int shard, long term, boolean preVote, int candidate, long candidateIncarnationId, Position last,
         Electorate electorate) {
     public Ballot asBinding() {
-        return new Ballot(shard, term, true, candidate, candidateNonce, last, electorate);
+        return new Ballot(shard, term, false, candidate, candidateIncarnationId, last, electorate);
     }
 
     /** The statement that a voter seals. */
-    public Hash digest(Hash cluster, Voice voter) {
+    public Hash digest(Hash cluster, Incarnation voter) {
         return Sha256.of(voter.write(write(cluster.write(Domain.VOTE.begin()))));
     }
 
     public WireWriter write(WireWriter out) {
-        Shards.write(shard, out).number(term).bool(binding).number(candidate).i64(candidateNonce);
+        Shards.write(shard, out).number(term).bool(!preVote).number(candidate).i64(candidateIncarnationId);
         return electorate.write(last.write(out));
     }
 
     public static Ballot read(WireReader in) {
-        Ballot ballot = new Ballot(Shards.read(in), in.number(), in.bool(), in.smallNumber(), in.i64(),
+        Ballot ballot = new Ballot(Shards.read(in), in.number(), !in.bool(), in.smallNumber(), in.i64(),
                 Position.read(in), Electorate.read(in));
         WireReader.require(ballot.term > ballot.last.term(), "a term must be later than the last entry's");
         return ballot;

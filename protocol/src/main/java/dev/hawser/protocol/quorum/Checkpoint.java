@@ -7,12 +7,12 @@ import dev.hawser.wire.WireWriter;
 import java.util.List;
 
 /** A claim sealed by a majority of the generation that it names: the only portable proof of a commit. */
-public record Checkpoint(Claim claim, List<Seal> seals) {
+public record Checkpoint(CheckpointBody body, List<Seal> seals) {
     public void write(WireWriter out) {
-        claim.write(out).list(seals, Seal::write);
+        body.write(out).list(seals, Seal::write);
     }
 
     public static Checkpoint read(WireReader in) {
-        return new Checkpoint(Claim.read(in), in.list(Shards.MAX_MEMBERS, Seal::read));
+        return new Checkpoint(CheckpointBody.read(in), in.list(Shards.MAX_MEMBERS, Seal::read));
     }
 }

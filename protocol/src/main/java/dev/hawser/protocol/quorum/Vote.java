@@ -5,12 +5,12 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** One member's signed vote or pre-vote for a {@link Ballot}. */
-public record Vote(Voice voice, Seal seal) {
+public record Vote(Incarnation incarnation, Seal seal) {
     public void write(WireWriter out) {
-        seal.write(voice.write(out));
+        seal.write(incarnation.write(out));
     }
 
     public static Vote read(WireReader in) {
-        return new Vote(Voice.read(in), Seal.read(in));
+        return new Vote(Incarnation.read(in), Seal.read(in));
     }
 }

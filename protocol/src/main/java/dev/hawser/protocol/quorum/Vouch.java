@@ -10,14 +10,14 @@ import dev.hawser.wire.WireWriter;
 /**
  * An operator's signed word about one boot of one node.
  *
- * @param nonce new with each statement, for the node's replicas that no longer speak under the boot's own
+ * @param incarnationId new with each statement, for the node's replicas that no longer speak under the boot's own
  * @param acceptLoss false: the disk was not restored. True: go on without what this disk has lost.
  */
-public record Vouch(int node, long boot, long nonce, boolean acceptLoss, int authority, byte[] signature) {
-    public static Vouch sign(Hash cluster, int authority, SigningKey key, int node, long boot, long nonce,
+public record Vouch(int node, long boot, long incarnationId, boolean acceptLoss, int authority, byte[] signature) {
+    public static Vouch sign(Hash cluster, int authority, SigningKey key, int node, long boot, long incarnationId,
             boolean acceptLoss) {
-        Hash digest = new Vouch(node, boot, nonce, acceptLoss, authority, new byte[0]).digest(cluster);
-        return new Vouch(node, boot, nonce, acceptLoss, authority, key.sign(digest));
+        Hash digest = new Vouch(node, boot, incarnationId, acceptLoss, authority, new byte[0]).digest(cluster);
+        return new Vouch(node, boot, incarnationId, acceptLoss, authority, key.sign(digest));
     }
 
     public Hash digest(Hash cluster) {
@@ -29,7 +29,7 @@ public record Vouch(int node, long boot, long nonce, boolean acceptLoss, int aut
     }
 
     private WireWriter writeStatement(WireWriter out) {
-        return out.number(node).i64(boot).i64(nonce).bool(acceptLoss).number(authority);
+        return out.number(node).i64(boot).i64(incarnationId).bool(acceptLoss).number(authority);
     }
 
     public static Vouch read(WireReader in) {

@@ -2,7 +2,7 @@ package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,5 +50,5 @@ public interface Membership {
     int authorityFloor();
 
     /** False if the draft's tenant is known and has another id, or keeps that stream on another shard. */
-    boolean belongs(int shard, Draft draft);
+    boolean belongs(int shard, UnsequencedAppend unsequenced);
 }

@@ -3,13 +3,13 @@ package dev.hawser.protocol.trust;
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Ed25519Library;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.protocol.crypto.VerifyingKey;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,10 +26,11 @@ public final class TrustChain {
     private final SealChecker checker;
 
     /** {@code firstAuthority} comes from a genesis that hashes to {@code cluster}. */
-    public TrustChain(Hash cluster, VerifyingKey firstAuthority, List<Enrolment> successions, Ed25519Library library) {
+    public TrustChain(Hash cluster, VerifyingKey firstAuthority, List<KeyCertificate> successions,
+            Ed25519Library library) {
         this.cluster = cluster;
         authorities.add(firstAuthority);
-        for (Enrolment next : successions) {
+        for (KeyCertificate next : successions) {
             int epoch = authorities.size();
             ProofException.require(next.node() == 0 && next.rank() == KeyRank.of(epoch, 0)
                     && library.verifier(authorities.get(epoch - 1)).signed(next.digest(cluster), next.signature()),
@@ -46,15 +47,15 @@ public final class TrustChain {
     }
 
     /** The generation that a majority of {@code from} handed the directory to. */
-    public Generation follow(Generation from, Handover handover) {
-        handover.requireChained(cluster);
-        Claim claim = handover.checkpoint().claim();
-        Roster roster = handover.control().roster();
-        String what = "the handover to directory generation " + roster.target();
-        ProofException.require(claim.generation() == from.number && roster.target() > from.number,
+    public Generation follow(Generation from, MembershipProof membershipProof) {
+        membershipProof.requireChained(cluster);
+        CheckpointBody body = membershipProof.checkpoint().body();
+        Configuration configuration = membershipProof.controlEntry().configuration();
+        String what = "the handover to directory generation " + configuration.target();
+        ProofException.require(body.generation() == from.number && configuration.target() > from.number,
                 what + " does not follow generation " + from.number);
-        requireMajority(from.voters, handover.checkpoint().seals(), claim.digest(cluster), what);
-        return new Generation(roster.target(), roster.incoming());
+        requireMajority(from.voters, membershipProof.checkpoint().seals(), body.digest(cluster), what);
+        return new Generation(configuration.target(), configuration.incoming());
     }
 
     /** Whether those keys have since been retired is for the caller to judge. */

@@ -2,7 +2,7 @@ package dev.hawser.sim.checks;
 
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.protocol.log.Token;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.Watcher;
@@ -56,8 +56,9 @@ public abstract class Check implements Watcher {
     }
 
     /** Counted here afresh, so that a mistake in the product's quorums cannot hide itself. */
-    static boolean isMajority(Roster roster, IntPredicate nodes) {
-        return isMajority(roster.voters(), nodes) && (!roster.joint() || isMajority(roster.incoming(), nodes));
+    static boolean isMajority(Configuration configuration, IntPredicate nodes) {
+        return isMajority(configuration.voters(), nodes)
+                && (!configuration.joint() || isMajority(configuration.incoming(), nodes));
     }
 
     private static boolean isMajority(List<Integer> voters, IntPredicate nodes) {

@@ -27,12 +27,14 @@ final class Durable extends Check {
         }
     }
 
-    /** A roster is in force from when it is appended, so the majority may be that of a later one in the same log. */
+    /**
+     * A configuration is in force from when it is appended, so the majority may be that of a later one in the same log.
+     */
     @Override
     public void committed(Boot boot, History.Fact fact) {
         List<History.Fact> log = boot.store().shadow(fact.entry.shard()).log;
         require(log.subList((int) fact.entry.index() - 1, log.size()).stream()
-                .anyMatch(later -> isMajority(later.roster, fact::wasSyncedBy)),
+                .anyMatch(later -> isMajority(later.configuration, fact::wasSyncedBy)),
                 () -> boot + " commits " + fact + ", which no majority has synced");
     }
 
@@ -54,9 +56,9 @@ final class Durable extends Check {
             require(now.log.size() >= was.synced
                     && now.log.subList(0, was.synced).equals(was.log.subList(0, was.synced)),
                     () -> boot + " had synced " + was.log.get(was.synced - 1) + ", and has lost it");
-            require(now.syncedPromise.term() >= was.syncedPromise.term(),
-                    () -> boot + " has forgotten term " + was.syncedPromise.term() + " of shard " + shard);
-            require(was.syncedPromise.blank() || !now.syncedPromise.blank(),
+            require(now.syncedHardState.term() >= was.syncedHardState.term(),
+                    () -> boot + " has forgotten term " + was.syncedHardState.term() + " of shard " + shard);
+            require(was.syncedHardState.blank() || !now.syncedHardState.blank(),
                     () -> boot + " takes its undamaged copy of shard " + shard + " for lost");
             if (now.log.size() < was.log.size()) {
                 world.reach(Landmark.UNSYNCED_ENTRY_LOST, boot);

@@ -7,8 +7,8 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Draft;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -54,22 +54,25 @@ final class ExactlyOnce extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.body() instanceof Batch batch) {
-            Draft draft = batch.draft();
-            for (Event event : draft.events()) {
-                History.Fact first = committed.put(List.of(draft.tenant(), draft.stream(), event.id()), fact);
+        if (fact.entry.body() instanceof EventBatch eventBatch) {
+            UnsequencedAppend unsequenced = eventBatch.unsequenced();
+            for (Event event : unsequenced.events()) {
+                History.Fact first = committed.put(List.of(unsequenced.tenant(), unsequenced.stream(), event.id()),
+                        fact);
                 require(first == null, () -> fact + " repeats " + first);
             }
-            require(fact.entry.shard() == DIRECTORY || byLastEvent.getOrDefault(draft.events().getLast(), List.of())
-                    .stream().anyMatch(append -> wrote.getOrDefault(append, true) && mayWrite(append, batch)),
+            require(fact.entry.shard() == DIRECTORY || byLastEvent
+                    .getOrDefault(unsequenced.events().getLast(), List.of())
+                    .stream().anyMatch(append -> wrote.getOrDefault(append, true) && mayWrite(append, eventBatch)),
                     () -> fact + " is not what any append had left to write there");
         }
     }
 
-    private boolean mayWrite(Request.Append append, Batch batch) {
-        Judgement judgement = judge(append, batch.firstVersion() - 1);
+    private boolean mayWrite(Request.Append append, EventBatch eventBatch) {
+        Judgement judgement = judge(append, eventBatch.firstVersion() - 1);
         return judgement.due == Due.WRITE
-                && append.events().subList(judgement.stored, append.events().size()).equals(batch.draft().events());
+                && append.events().subList(judgement.stored, append.events().size())
+                        .equals(eventBatch.unsequenced().events());
     }
 
     @Override
@@ -95,16 +98,16 @@ final class ExactlyOnce extends Check {
         requireDue(call, appended, judge(append, Long.MAX_VALUE), Due.DUPLICATE);
         Event last = append.events().getLast();
         History.Fact fact = committed.get(List.of(append.tenant(), append.stream(), last.id()));
-        if (fact == null || !(fact.entry.body() instanceof Batch batch)
+        if (fact == null || !(fact.entry.body() instanceof EventBatch eventBatch)
                 || !fact.equals(entryOf(appended.token(), append.tenant()))
-                || appended.version() != batch.firstVersion() + batch.draft().events().indexOf(last)) {
+                || appended.version() != eventBatch.firstVersion() + eventBatch.unsequenced().events().indexOf(last)) {
             throw violation(call + " gives " + Words.of(appended) + ", and the log has " + fact);
         }
-        boolean regrouped = !batch.draft().events().equals(append.events());
+        boolean regrouped = !eventBatch.unsequenced().events().equals(append.events());
         if (appended.duplicate()) {
             world.reach(regrouped ? Landmark.REGROUPED_DUPLICATE : Landmark.DUPLICATE, call.boot);
         } else {
-            require(appended.written() == batch.draft().events().size() && mayWrite(append, batch)
+            require(appended.written() == eventBatch.unsequenced().events().size() && mayWrite(append, eventBatch)
                     && fact.maker.equals(call.boot) && claimed.add(fact),
                     () -> call + " gives " + Words.of(appended) + ", and did not write that as " + fact);
             settle(call, append, true);

@@ -10,7 +10,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -44,7 +44,7 @@ final class Isolation extends Check {
         if (history.directory().authenticate(key) == null && world.machines().stream().allMatch(this::isUpToDate)) {
             revokedEverywhere.add(key);
         }
-        boolean retired = history.directory().keyFloor(call.boot.node()) > call.boot.machine.signer().enrolment()
+        boolean retired = history.directory().keyFloor(call.boot.node()) > call.boot.machine.signer().keyCertificate()
                 .rank();
         if ((revokedEverywhere.contains(key) && !retired) || isRevokedAt(call.boot, key)) {
             mustRefuse.add(call);
@@ -113,10 +113,10 @@ final class Isolation extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof Batch batch) {
-            Tenant tenant = tenant(batch.draft().tenant());
-            require(tenant.id().equals(batch.owner())
-                    && tenant.shards().shardOf(batch.draft().stream()) == fact.entry.shard(),
+        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventBatch eventBatch) {
+            Tenant tenant = tenant(eventBatch.unsequenced().tenant());
+            require(tenant.id().equals(eventBatch.owner())
+                    && tenant.shards().shardOf(eventBatch.unsequenced().stream()) == fact.entry.shard(),
                     () -> fact + " is in the wrong shard");
         }
     }

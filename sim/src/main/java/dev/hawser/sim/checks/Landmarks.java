@@ -6,7 +6,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
@@ -29,14 +29,14 @@ final class Landmarks implements Watcher {
 
     @Override
     public void made(History.Fact fact) {
-        Roster roster = fact.roster;
-        Roster before = fact.before == null ? roster : fact.before.roster;
-        if (roster.generation() > before.generation()) {
+        Configuration configuration = fact.configuration;
+        Configuration before = fact.before == null ? configuration : fact.before.configuration;
+        if (configuration.generation() > before.generation()) {
             world.reach(fact.entry.shard() == DIRECTORY ? Landmark.DIRECTORY_MOVED : Landmark.MOVE_FINISHED,
                     fact.maker);
-        } else if (roster.joint() && !before.joint()) {
+        } else if (configuration.joint() && !before.joint()) {
             world.reach(Landmark.JOINT_ROSTER, fact.maker);
-        } else if (roster.target() > before.target()) {
+        } else if (configuration.target() > before.target()) {
             world.reach(Landmark.LEARNERS, fact.maker);
         }
     }
@@ -45,7 +45,7 @@ final class Landmarks implements Watcher {
     public void sent(Boot from, int to, Message message) {
         if (message instanceof Message.Resign resign && resign.successor() == to) {
             world.reach(Landmark.HAND_OVER, from);
-        } else if (message instanceof Message.Proven) {
+        } else if (message instanceof Message.CheckpointMessage) {
             world.reach(Landmark.CHECKPOINT_SENT, from);
         }
     }

@@ -7,7 +7,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
-import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -41,8 +41,9 @@ final class MinorityRefuses extends Check {
 
     @Override
     public void made(History.Fact fact) {
-        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof Batch batch) {
-            require(count(fact.maker, batch.draft().events(), -1), () -> fact + " is written after it was refused");
+        if (fact.entry.shard() != DIRECTORY && fact.entry.body() instanceof EventBatch eventBatch) {
+            require(count(fact.maker, eventBatch.unsequenced().events(), -1),
+                    () -> fact + " is written after it was refused");
         }
     }
 
@@ -87,7 +88,7 @@ final class MinorityRefuses extends Check {
         }
         Replica replica = call.boot.engine().replica(shard);
         IntPredicate reached = node -> side.stream().anyMatch(machine -> machine.node == node);
-        return replica != null && !isMajority(replica.chain().roster(), reached)
-                && !isMajority(replica.chain().committedRoster(), reached);
+        return replica != null && !isMajority(replica.log().configuration(), reached)
+                && !isMajority(replica.log().committedConfiguration(), reached);
     }
 }

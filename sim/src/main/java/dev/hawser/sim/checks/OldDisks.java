@@ -3,10 +3,10 @@ package dev.hawser.sim.checks;
 import dev.hawser.api.Reply;
 import dev.hawser.consensus.Replica;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** P8: a replica that has restarted counts and answers only once it holds all that it could have forgotten. */
 final class OldDisks extends Check {
     /** For each process: how far each shard was committed when it started, and each replica's last standing. */
-    private record Past(int[] commits, @Nullable Standing[] standings) {}
+    private record Past(int[] commits, @Nullable RecoveryStatus[] recoveryStatuses) {}
 
     private final Map<Boot, Past> pasts = new HashMap<>();
 
@@ -32,7 +32,7 @@ final class OldDisks extends Check {
     @Override
     public void opened(Boot boot, WatchedStore store) {
         int[] commits = history.directory().topology().shards().map(shard -> history.log(shard).size()).toArray();
-        pasts.put(boot, new Past(commits, new Standing[commits.length]));
+        pasts.put(boot, new Past(commits, new RecoveryStatus[commits.length]));
     }
 
     @Override
@@ -40,12 +40,12 @@ final class OldDisks extends Check {
         Past past = Objects.requireNonNull(pasts.get(boot));
         for (int at = 0; at < past.commits.length; at++) {
             Replica replica = boot.engine().replica(at - 1);
-            Standing before = past.standings[at];
-            Standing now = replica == null ? null : replica.voice().standing();
-            past.standings[at] = now;
-            if (replica != null && now == Standing.SURE && before != Standing.SURE) {
+            RecoveryStatus before = past.recoveryStatuses[at];
+            RecoveryStatus now = replica == null ? null : replica.incarnation().recoveryStatus();
+            past.recoveryStatuses[at] = now;
+            if (replica != null && now == RecoveryStatus.RECOVERED && before != RecoveryStatus.RECOVERED) {
                 requireCaughtUp(boot, replica.shard(), "is sure of");
-                world.reach(before == Standing.BLANK ? Landmark.BLANK_CAUGHT_UP : Landmark.BECAME_SURE, boot);
+                world.reach(before == RecoveryStatus.EMPTY ? Landmark.BLANK_CAUGHT_UP : Landmark.BECAME_SURE, boot);
             }
         }
     }
@@ -67,30 +67,34 @@ final class OldDisks extends Check {
     /** A term is won by a majority that is sure or vouched for, or else by everyone. */
     @Override
     public void made(History.Fact fact) {
-        if (!(fact.entry.body() instanceof Control control)
+        if (!(fact.entry.body() instanceof ControlEntry controlEntry)
                 || (fact.before != null && fact.before.entry.term() == fact.entry.term())) {
             return;
         }
-        Roster roster = fact.before == null ? fact.roster : fact.before.roster;
-        Map<Integer, Voice> voices = new HashMap<>();
-        control.proof().votes().forEach(vote -> voices.put(vote.seal().node(), vote.voice()));
-        if (isMajority(roster, node -> counts(roster, node, voices.get(node)))) {
-            if (voices.values().stream().anyMatch(voice -> voice.standing() == Standing.VOUCHED)) {
+        Configuration configuration = fact.before == null ? fact.configuration : fact.before.configuration;
+        Map<Integer, Incarnation> incarnations = new HashMap<>();
+        controlEntry.proof().votes().forEach(vote -> incarnations.put(vote.seal().node(), vote.incarnation()));
+        if (isMajority(configuration, node -> counts(configuration, node, incarnations.get(node)))) {
+            if (incarnations.values().stream()
+                    .anyMatch(incarnation -> incarnation.recoveryStatus() == RecoveryStatus.VOUCHED)) {
                 world.reach(Landmark.VOUCHED_ELECTION, fact.maker);
             }
             return;
         }
-        require(roster.members().stream()
-                .allMatch(seat -> !roster.isVoter(seat.node()) || voices.containsKey(seat.node()))
-                && isMajority(roster, node -> Objects.requireNonNull(voices.get(node)).standing() != Standing.BLANK),
-                () -> fact + " opens a term on the votes of " + voices);
+        require(configuration.members().stream()
+                .allMatch(seat -> !configuration.isVoter(seat.node()) || incarnations.containsKey(seat.node()))
+                && isMajority(configuration,
+                        node -> Objects.requireNonNull(incarnations.get(node))
+                                .recoveryStatus() != RecoveryStatus.EMPTY),
+                () -> fact + " opens a term on the votes of " + incarnations);
         if (fact.before != null) {
             world.reach(Landmark.ALL_MEMBER_ELECTION, fact.maker);
         }
     }
 
-    private static boolean counts(Roster roster, int node, @Nullable Voice voice) {
-        return voice != null && (voice.standing() == Standing.VOUCHED
-                || (voice.standing() == Standing.SURE && roster.seats(node, voice.nonce())));
+    private static boolean counts(Configuration configuration, int node, @Nullable Incarnation incarnation) {
+        return incarnation != null && (incarnation.recoveryStatus() == RecoveryStatus.VOUCHED
+                || (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
+                        && configuration.seats(node, incarnation.incarnationId())));
     }
 }

@@ -3,7 +3,7 @@ package dev.hawser.sim.checks;
 import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
@@ -20,7 +20,7 @@ final class OneLeader extends Check {
 
     private record Place(Term term, long index) {}
 
-    private record Voter(Term term, Boot boot, long nonce) {}
+    private record Voter(Term term, Boot boot, long incarnationId) {}
 
     private final Map<Term, Boot> leaders = new HashMap<>();
     private final Map<Place, History.Fact> entries = new HashMap<>();
@@ -34,23 +34,24 @@ final class OneLeader extends Check {
 
     @Override
     public void sent(Boot from, int to, Message message) {
-        if (message instanceof Message.Grant grant && grant.ballot().binding()) {
-            Ballot ballot = grant.ballot();
-            Ballot earlier = votes.put(new Voter(new Term(grant.shard(), ballot.term()), from,
-                    grant.vote().voice().nonce()), ballot);
-            require(earlier == null || earlier.equals(ballot), () -> from + " votes twice: " + Words.of(grant));
-            Promise saved = from.store().shadow(grant.shard()).syncedPromise;
+        if (message instanceof Message.VoteResponse voteResponse && !voteResponse.ballot().preVote()) {
+            Ballot ballot = voteResponse.ballot();
+            Ballot earlier = votes.put(new Voter(new Term(voteResponse.shard(), ballot.term()), from,
+                    voteResponse.vote().incarnation().incarnationId()), ballot);
+            require(earlier == null || earlier.equals(ballot), () -> from + " votes twice: " + Words.of(voteResponse));
+            HardState saved = from.store().shadow(voteResponse.shard()).syncedHardState;
             require(saved.term() > ballot.term() || (saved.term() == ballot.term() && saved.votedFor() == to)
-                    || !isCurrent(from, grant),
-                    () -> from + " sends a vote that it has not synced: " + Words.of(grant));
+                    || !isCurrent(from, voteResponse),
+                    () -> from + " sends a vote that it has not synced: " + Words.of(voteResponse));
             world.reach(Landmark.VOTE, from);
         }
     }
 
     /** False if the replica that voted has since been dropped, and its record with it. */
-    private static boolean isCurrent(Boot from, Message.Grant grant) {
-        Replica replica = from.engine().replica(grant.shard());
-        return replica != null && replica.voice().nonce() == grant.vote().voice().nonce();
+    private static boolean isCurrent(Boot from, Message.VoteResponse voteResponse) {
+        Replica replica = from.engine().replica(voteResponse.shard());
+        return replica != null
+                && replica.incarnation().incarnationId() == voteResponse.vote().incarnation().incarnationId();
     }
 
     @Override
@@ -63,7 +64,7 @@ final class OneLeader extends Check {
                 () -> leader + " and " + fact.maker + " both lead " + term);
         if (leader == null) {
             requireComplete(fact);
-            world.reach(fact.roster.joint() ? Landmark.JOINT_ELECTION : Landmark.ELECTION, fact.maker);
+            world.reach(fact.configuration.joint() ? Landmark.JOINT_ELECTION : Landmark.ELECTION, fact.maker);
         }
     }
 

@@ -3,8 +3,8 @@ package dev.hawser.sim.checks;
 import static dev.hawser.protocol.Shards.DIRECTORY;
 
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.WatchedStore;
@@ -40,20 +40,21 @@ final class OneOrder extends Check {
     }
 
     @Override
-    public void storing(Boot boot, Run run) {
-        WatchedStore.Shadow shadow = boot.store().shadow(run.shard());
-        int before = (int) run.first().index() - 1;
-        require(before >= shadow.committed, () -> boot + " overwrites its commit with " + Words.of(run.first()));
-        require(before <= shadow.log.size() && run.first().header().previous().equals(before == 0
-                ? Position.origin(world.cluster(), run.shard()).hash()
+    public void storing(Boot boot, SealedBatch batch) {
+        WatchedStore.Shadow shadow = boot.store().shadow(batch.shard());
+        int before = (int) batch.first().index() - 1;
+        require(before >= shadow.committed, () -> boot + " overwrites its commit with " + Words.of(batch.first()));
+        require(before <= shadow.log.size() && batch.first().header().previous().equals(before == 0
+                ? Position.origin(world.cluster(), batch.shard()).hash()
                 : shadow.log.get(before - 1).entry.hash()),
-                () -> boot + " stores " + Words.of(run.first()) + ", which does not link to its log");
+                () -> boot + " stores " + Words.of(batch.first()) + ", which does not link to its log");
     }
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (fact.entry.body() instanceof Batch batch) {
-            require(history.stream(batch.draft().tenant(), batch.draft().stream()).size() == batch.lastVersion(),
+        if (fact.entry.body() instanceof EventBatch eventBatch) {
+            require(history.stream(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream())
+                    .size() == eventBatch.lastVersion(),
                     () -> fact + " leaves a gap in its stream, or repeats a version");
         }
     }

@@ -1,7 +1,7 @@
 package dev.hawser.sim.checks;
 
 import dev.hawser.consensus.Replica;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.World;
@@ -29,16 +29,16 @@ final class OnlyProvenEntries extends Check {
     }
 
     @Override
-    public void storing(Boot boot, Run run) {
-        repaired(boot, run);
+    public void storing(Boot boot, SealedBatch batch) {
+        repaired(boot, batch);
     }
 
     @Override
-    public void repaired(Boot boot, Run run) {
-        History.Fact known = history.fact(run.last().hash());
-        require(known == null || (known.seal.signer().equals(run.seal().signer())
-                && Arrays.equals(known.seal.signature(), run.seal().signature())
-                && known.seal.path().equals(run.seal().path())),
+    public void repaired(Boot boot, SealedBatch batch) {
+        History.Fact known = history.fact(batch.last().hash());
+        require(known == null || (known.seal.signer().equals(batch.seal().signer())
+                && Arrays.equals(known.seal.signature(), batch.seal().signature())
+                && known.seal.path().equals(batch.seal().path())),
                 () -> boot + " stores " + known + " under a seal that its leader never made");
     }
 }

@@ -6,7 +6,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -91,11 +91,11 @@ final class ReadYourWrites extends Check {
                 () -> call + " ends at " + page.through() + ", before the commit");
         List<StoredEvent> expected = new ArrayList<>();
         for (long index = feed.after() + 1; index <= page.through(); index++) {
-            if (log.get((int) index - 1).entry.body() instanceof Batch batch
-                    && (feed.tenant() == null || feed.tenant().equals(batch.draft().tenant()))
-                    && (feed.stream() == null || feed.stream().equals(batch.draft().stream()))) {
-                for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
-                    expected.add(batch.stored(version, index));
+            if (log.get((int) index - 1).entry.body() instanceof EventBatch eventBatch
+                    && (feed.tenant() == null || feed.tenant().equals(eventBatch.unsequenced().tenant()))
+                    && (feed.stream() == null || feed.stream().equals(eventBatch.unsequenced().stream()))) {
+                for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
+                    expected.add(eventBatch.stored(version, index));
                 }
             }
         }

@@ -4,8 +4,8 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
-import dev.hawser.protocol.log.Run;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
@@ -46,18 +46,18 @@ final class RetiredKeys extends Check {
     }
 
     @Override
-    public void storing(Boot boot, Run run) {
-        History.Fact before = history.fact(run.first().header().previous());
-        Roster.Member seat = before == null ? null : before.roster.member(run.seal().node());
-        require(before == null || (seat != null && run.seal().signer().rank() >= seat.keyFloor()),
-                () -> boot + " stores " + Words.of(run.first()) + " under a key that the log has retired");
+    public void storing(Boot boot, SealedBatch batch) {
+        History.Fact before = history.fact(batch.first().header().previous());
+        Configuration.Member seat = before == null ? null : before.configuration.member(batch.seal().node());
+        require(before == null || (seat != null && batch.seal().signer().rank() >= seat.keyFloor()),
+                () -> boot + " stores " + Words.of(batch.first()) + " under a key that the log has retired");
     }
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
         require(!posthumous.contains(fact), () -> fact + " commits, though its maker had been removed");
-        for (Roster.Member seat : fact.roster.members()) {
-            Roster.Member was = fact.before == null ? null : fact.before.roster.member(seat.node());
+        for (Configuration.Member seat : fact.configuration.members()) {
+            Configuration.Member was = fact.before == null ? null : fact.before.configuration.member(seat.node());
             require(was == null || seat.keyFloor() >= was.keyFloor(), () -> fact + " brings a retired key back");
             if (was != null && seat.keyFloor() > Math.max(was.keyFloor(), KeyRank.of(0, 1))) {
                 world.reach(Landmark.KEY_RETIRED_IN_LOG, boot);

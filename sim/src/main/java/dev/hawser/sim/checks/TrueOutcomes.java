@@ -7,7 +7,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.protocol.log.Batch;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Invocation;
@@ -59,8 +59,8 @@ final class TrueOutcomes extends Check {
 
     @Override
     public void committed(Boot boot, History.Fact fact) {
-        if (!failed.isEmpty() && fact.entry.body() instanceof Batch batch) {
-            Invocation call = failed.get(batch.draft().events().getLast());
+        if (!failed.isEmpty() && fact.entry.body() instanceof EventBatch eventBatch) {
+            Invocation call = failed.get(eventBatch.unsequenced().events().getLast());
             require(call == null, () -> call + " was called a failure, and commits as " + fact);
         }
     }

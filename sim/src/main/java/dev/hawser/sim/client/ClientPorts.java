@@ -16,8 +16,8 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
+import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Refusal;
-import dev.hawser.transport.RefusedException;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,14 +57,14 @@ final class ClientPorts {
             return;
         }
         Identity shown = new Identity(world.cluster().toString(), Identity.Role.NODE, machine.node,
-                (impostor == null ? machine.signer() : impostor).enrolment().rank());
+                (impostor == null ? machine.signer() : impostor).keyCertificate().rank());
         io.later(2 * (io.delay(machine) + io.delay(machine)), () -> {
             if (impostor == null && boot == null) {
                 opening.completeExceptionally(new ConnectException("Connection refused"));
             } else if (wanted != 0 && wanted != shown.node()) {
-                opening.completeExceptionally(new RefusedException(Refusal.WRONG_NODE, "another node answers"));
+                opening.completeExceptionally(new PeerRefusedException(Refusal.WRONG_NODE, "another node answers"));
             } else if (shown.rank() < keyFloor.applyAsLong(shown.node())) {
-                opening.completeExceptionally(new RefusedException(Refusal.RETIRED_KEY, "it shows a retired key"));
+                opening.completeExceptionally(new PeerRefusedException(Refusal.RETIRED_KEY, "it shows a retired key"));
             } else {
                 opening.complete(new SimulatedConnection(io, this, machine, boot, shown, listener));
             }

@@ -129,7 +129,7 @@ final class FalseReplies {
             HeadCertificate certificate = changed.certificate();
             return (certificate == null || dice.oneIn(2)
                     ? changed
-                    : new RoutesProof(changed.genesis(), changed.successions(), changed.handovers(),
+                    : new RoutesProof(changed.genesis(), changed.successions(), changed.membershipProofs(),
                             sign(certificate.head(), certificate), changed.map()))
                     .encode();
         });
@@ -180,7 +180,7 @@ final class FalseReplies {
             certificate = sign(new DirectoryHead(AHEAD, ClusterMap.digest(map), head.tenants(), head.tenantRoot()),
                     certificate);
         }
-        return new RoutesProof(proof.genesis(), proof.successions(), proof.handovers(), certificate, map);
+        return new RoutesProof(proof.genesis(), proof.successions(), proof.membershipProofs(), certificate, map);
     }
 
     /** The liars' seals on a head: alone, repeated, or made up to a majority with the seals of the true one. */
@@ -195,6 +195,6 @@ final class FalseReplies {
     }
 
     private List<Integer> liars() {
-        return keys.stream().map(key -> key.enrolment().node()).toList();
+        return keys.stream().map(key -> key.keyCertificate().node()).toList();
     }
 }

@@ -47,7 +47,7 @@ public final class Liars implements Watcher {
     Liars(World world) {
         this.world = world;
         dice = world.dice;
-        expiries = new Expiries(world, node -> keys.stream().anyMatch(key -> key.enrolment().node() == node));
+        expiries = new Expiries(world, node -> keys.stream().anyMatch(key -> key.keyCertificate().node() == node));
         lies = new FalseReplies(world, keys);
         world.watch(this);
     }
@@ -94,14 +94,15 @@ public final class Liars implements Watcher {
 
     boolean hold(Identity shown) {
         return keys.stream()
-                .anyMatch(key -> key.enrolment().node() == shown.node() && key.enrolment().rank() == shown.rank());
+                .anyMatch(key -> key.keyCertificate().node() == shown.node()
+                        && key.keyCertificate().rank() == shown.rank());
     }
 
     /** The retired key that takes the next connection to this node's address, or null if the node does. */
     @Nullable
     Signer impostorAt(int node) {
-        List<Signer> retired = keys.stream().filter(key -> key.enrolment().node() == node
-                && key.enrolment().rank() < world.history.directory().keyFloor(node)).toList();
+        List<Signer> retired = keys.stream().filter(key -> key.keyCertificate().node() == node
+                && key.keyCertificate().rank() < world.history.directory().keyFloor(node)).toList();
         return !retired.isEmpty() && (squatting || (obstructing && dice.oneIn(2))
                 || world.history.directory().topology().node(node).removed()) ? dice.pick(retired) : null;
     }

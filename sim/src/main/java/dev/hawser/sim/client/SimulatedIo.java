@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The machine that a real client runs on: its thread, its two clocks and its place in the network. */
 public final class SimulatedIo implements Io {
     /** The client logs a callback that throws, and goes on. Its own steps are callbacks too, so that would hide bugs. */
-    private static final Logger CLIENT_LOG = Logger.getLogger("dev.hawser.client.Lane");
+    private static final Logger CLIENT_LOG = Logger.getLogger("dev.hawser.client.IoThread");
 
     static {
         CLIENT_LOG.setFilter(entry -> {

@@ -2,7 +2,7 @@ package dev.hawser.sim.faults;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Topology;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;
@@ -70,7 +70,8 @@ final class LossBudget {
                 && world.machines().stream().filter(other -> other.node == machine.node).count() == 1
                 && boot.engine().directory().version() == directory.version()
                 && directory.hostedShards(machine.node).stream().map(boot.engine()::replica)
-                        .allMatch(replica -> replica != null && replica.voice().standing() == Standing.SURE)) {
+                        .allMatch(replica -> replica != null
+                                && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)) {
             machine.markCaughtUp();
         }
     }

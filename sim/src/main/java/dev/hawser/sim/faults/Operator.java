@@ -9,8 +9,8 @@ import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.directory.records.Order;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
@@ -56,11 +56,11 @@ public final class Operator {
     public void order(List<? extends Change> changes, Consumer<Outcome> then) {
         world.trace(() -> "operator: " + changes.stream().map(Change::summary).toList());
         waiting++;
-        submit(new Order(Id128.random(dice), "operator", 0, List.copyOf(changes)), then);
+        submit(new SignedCommand(Id128.random(dice), "operator", 0, List.copyOf(changes)), then);
     }
 
-    private void submit(Order order, Consumer<Outcome> then) {
-        Outcome outcome = world.history.directory().outcome(order.id());
+    private void submit(SignedCommand command, Consumer<Outcome> then) {
+        Outcome outcome = world.history.directory().outcome(command.id());
         if (outcome != null) {
             world.trace(() -> "operator: " + outcome.summary() + ": " + Objects.toString(outcome.refusal(), "done"));
             waiting--;
@@ -71,15 +71,15 @@ public final class Operator {
             Replica replica = boot.engine().replica(DIRECTORY);
             // One copy at a time: each would otherwise wait in the leader's log for a majority.
             if (replica != null && replica.takesProposals() && !boot.isPaused()
-                    && replica.chain().last().index() <= boot.engine().directory().version()) {
-                boot.engine().submit(sign(order));
+                    && replica.log().last().index() <= boot.engine().directory().version()) {
+                boot.engine().submit(sign(command));
             }
         }
-        world.scheduler.after(RETRY, () -> submit(order, then));
+        world.scheduler.after(RETRY, () -> submit(command, then));
     }
 
-    public byte[] sign(Order order) {
-        return order.sign(world.cluster(), authority(), world.keys.authority(authority()));
+    public byte[] sign(SignedCommand command) {
+        return command.sign(world.cluster(), authority(), world.keys.authority(authority()));
     }
 
     /** Gives a credential's key to {@code then} once it is in force. */
@@ -126,13 +126,13 @@ public final class Operator {
 
     /** Retires the node's key though it has no other, which cuts it off until {@link #reenrol}. */
     public void revokeKey(Machine machine) {
-        order(new Change.RetireKeys(machine.node, machine.signer().enrolment().rank() + 1));
+        order(new Change.RetireKeys(machine.node, machine.signer().keyCertificate().rank() + 1));
     }
 
     /** Hands a new key straight to a node that has only retired ones. */
     public void reenrol(Machine machine) {
         NodeEntry entry = topology().node(machine.node);
-        if (!entry.removed() && machine.signer().enrolment().rank() < entry.keyFloor()) {
+        if (!entry.removed() && machine.signer().keyCertificate().rank() < entry.keyFloor()) {
             machine.install(nextSigner(machine.node, topology().authorityInUse()));
         }
     }
@@ -147,11 +147,11 @@ public final class Operator {
     }
 
     private Change nextKey(int node, int authority) {
-        return new Change.IssueKey(new IssuedKey(nextSigner(node, authority).enrolment(), List.of()));
+        return new Change.IssueKey(new IssuedKey(nextSigner(node, authority).keyCertificate(), List.of()));
     }
 
     private Signer nextSigner(int node, int authority) {
-        int epoch = topology().node(node).nextEpoch(world.machine(node).signer().enrolment().rank());
+        int epoch = topology().node(node).nextEpoch(world.machine(node).signer().keyCertificate().rank());
         return world.keys.signer(node, KeyRank.of(authority, epoch));
     }
 

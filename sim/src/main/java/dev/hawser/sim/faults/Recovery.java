@@ -15,7 +15,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -141,7 +141,8 @@ public final class Recovery {
             if (boot.engine().directory().version() < world.history.log(DIRECTORY).size()) {
                 return boot + " is behind on the directory";
             }
-            if (boot.engine().signer().enrolment().rank() != node.keyFloor() || node.newestRank() > node.keyFloor()) {
+            if (boot.engine().signer().keyCertificate().rank() != node.keyFloor()
+                    || node.newestRank() > node.keyFloor()) {
                 return boot + " has not finished changing its key";
             }
             for (int shard = DIRECTORY; shard < topology.shardCount(); shard++) {
@@ -162,14 +163,14 @@ public final class Recovery {
         if (replica == null || !placement.hosts(boot.node())) {
             return (replica != null) == placement.hosts(boot.node()) ? null : "is not where the directory says";
         }
-        if (replica.voice().standing() != Standing.SURE || !replica.isLed()) {
+        if (replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED || !replica.isLed()) {
             return "is not sure and led";
         }
         int length = world.history.log(shard).size();
-        if (replica.chain().committed().index() != length || replica.chain().last().index() != length) {
+        if (replica.log().committed().index() != length || replica.log().last().index() != length) {
             return "has not converged";
         }
-        return replica.chain().roster().members().stream()
+        return replica.log().configuration().members().stream()
                 .allMatch(seat -> seat.keyFloor() == world.history.directory().keyFloor(seat.node()))
                         ? null
                         : "has not retired a key";

@@ -7,16 +7,16 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
 import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.TermProof;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.world.World;
 import java.util.List;
@@ -36,27 +36,29 @@ public final class Forger {
     }
 
     /** A tenant's event that no client sent. */
-    public Batch batch(String tenant, String stream) {
+    public EventBatch eventBatch(String tenant, String stream) {
         Tenant owner = Objects.requireNonNull(world.history.directory().tenant(tenant));
         Event event = Event.json("forged" + world.dice.nextInt(1000), "", "{}");
-        return new Batch(world.history.stream(tenant, stream).size() + 1, 0,
-                new Draft(owner.id(), tenant, stream, Id128.random(world.dice), List.of(event)));
+        return new EventBatch(world.history.stream(tenant, stream).size() + 1, 0,
+                new UnsequencedAppend(owner.id(), tenant, stream, Id128.random(world.dice), List.of(event)));
     }
 
-    public Run run(Signer sealer, int shard, long term, Position after, Body body) {
+    public SealedBatch batch(Signer sealer, int shard, long term, Position after, Body body) {
         Entry entry = new Entry(world.cluster(), shard, term, after.index() + 1, after.hash(), body);
-        return new Run(List.of(entry), sealer.seal(entry.hash()));
+        return new SealedBatch(List.of(entry), sealer.seal(entry.hash()));
     }
 
-    /** Each voter claims to be sure, as the incarnation that the roster seats. */
-    public TermProof proof(Ballot ballot, Roster roster, List<Signer> voters) {
-        return new TermProof(ballot, voters.stream().map(voter -> vote(voter, ballot,
-                new Voice(Objects.requireNonNull(roster.member(voter.enrolment().node())).nonce(), Standing.SURE)))
+    /** Each voter claims to be sure, as the incarnation that the configuration seats. */
+    public ElectionCertificate proof(Ballot ballot, Configuration configuration, List<Signer> voters) {
+        return new ElectionCertificate(ballot, voters.stream().map(voter -> vote(voter, ballot,
+                new Incarnation(
+                        Objects.requireNonNull(configuration.member(voter.keyCertificate().node())).incarnationId(),
+                        RecoveryStatus.RECOVERED)))
                 .toList());
     }
 
-    public Vote vote(Signer voter, Ballot ballot, Voice voice) {
-        return new Vote(voice, voter.seal(ballot.digest(world.cluster(), voice)));
+    public Vote vote(Signer voter, Ballot ballot, Incarnation incarnation) {
+        return new Vote(incarnation, voter.seal(ballot.digest(world.cluster(), incarnation)));
     }
 
     /** The message with this key's true signature in the place of its author's, or null if it has none. */
@@ -64,17 +66,17 @@ public final class Forger {
     Message signAs(Signer signer, Message message) {
         return switch (message) {
             case Message.Append m -> new Message.Append(m.shard(), m.term(),
-                    m.runs().stream().map(run -> signAs(signer, run)).toList());
-            case Message.Copy m -> new Message.Copy(m.shard(), signAs(signer, m.run()));
-            case Message.Grant m ->
-                new Message.Grant(m.shard(), m.ballot(), vote(signer, m.ballot(), m.vote().voice()));
-            case Message.Attest m -> new Message.Attest(m.shard(), m.claim(),
-                    signer.seal(m.claim().digest(world.cluster())));
+                    m.batches().stream().map(batch -> signAs(signer, batch)).toList());
+            case Message.RepairResponse m -> new Message.RepairResponse(m.shard(), signAs(signer, m.batch()));
+            case Message.VoteResponse m ->
+                new Message.VoteResponse(m.shard(), m.ballot(), vote(signer, m.ballot(), m.vote().incarnation()));
+            case Message.Cosignature m -> new Message.Cosignature(m.shard(), m.body(),
+                    signer.seal(m.body().digest(world.cluster())));
             default -> null;
         };
     }
 
-    private static Run signAs(Signer signer, Run run) {
-        return run.entries().isEmpty() ? run : new Run(run.entries(), signer.seal(run.last().hash()));
+    private static SealedBatch signAs(Signer signer, SealedBatch batch) {
+        return batch.entries().isEmpty() ? batch : new SealedBatch(batch.entries(), signer.seal(batch.last().hash()));
     }
 }

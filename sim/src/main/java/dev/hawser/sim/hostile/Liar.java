@@ -6,7 +6,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
@@ -33,8 +33,10 @@ import java.util.regex.Pattern;
  */
 public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
-    private static final Pattern PROVED = Pattern.compile("(Append|Grant|Attest|Proven|Copy|Vouched|ShowTerm\\.proof"
-            + "|Canvass\\.(tip|tipTerm|basis|ballot\\.(shard|term|binding|last)))\\.[.\\w]*|Canvass\\.shard");
+    private static final Pattern PROVED = Pattern.compile("(Append|VoteResponse|Cosignature|CheckpointMessage"
+            + "|RepairResponse|Vouched|AnnounceTerm\\.proof"
+            + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
+            + "|VoteRequest\\.shard");
     /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
     private static final int FRAMES_EACH = 400;
     private static final int FRAMES_EACH_MESSAGE = 40;
@@ -89,7 +91,7 @@ public final class Liar implements Watcher {
     @Override
     public void sent(Boot from, int to, Message message) {
         boolean own = from.node() == liar.node;
-        if (own && message instanceof Message.ShowTerm show && show.proof().ballot().candidate() == liar.node) {
+        if (own && message instanceof Message.AnnounceTerm show && show.proof().ballot().candidate() == liar.node) {
             terms.add(show.proof().ballot().term());
         }
         // The allowance is spread over time, so that lies meet every state that the run goes through.
@@ -104,11 +106,11 @@ public final class Liar implements Watcher {
 
     /** Repairs are rare in an honest run, so their messages are made up from the log. */
     @Override
-    public void storing(Boot boot, Run run) {
+    public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
-            int to = dice.pick(world.history.roster(run.shard()).voters());
-            sent(boot, to, new Message.Fetch(run.shard(), run.first().index()));
-            sent(boot, to, new Message.Copy(run.shard(), run));
+            int to = dice.pick(world.history.configuration(batch.shard()).voters());
+            sent(boot, to, new Message.RepairRequest(batch.shard(), batch.first().index()));
+            sent(boot, to, new Message.RepairResponse(batch.shard(), batch));
         }
     }
 
@@ -119,7 +121,7 @@ public final class Liar implements Watcher {
             return;
         }
         Injector injector = new Injector(world, target);
-        Peer self = new Peer(liar.node, liar.signer().enrolment().rank());
+        Peer self = new Peer(liar.node, liar.signer().keyCertificate().rank());
         byte[] frame = forger.frame(message);
         for (Lies.Lie lie : dice.shuffled(lies.about(message)).stream().limit(FRAMES_EACH_MESSAGE * 3 / 4).toList()) {
             tell(injector, self, lie, own);
@@ -161,8 +163,8 @@ public final class Liar implements Watcher {
     private boolean wouldBetray(Message message) {
         return switch (message) {
             case Message.Append append -> terms.contains(append.term());
-            case Message.Copy copy -> copy.run().seal().node() == liar.node;
-            case Message.Grant grant -> grant.ballot().binding();
+            case Message.RepairResponse repairResponse -> repairResponse.batch().seal().node() == liar.node;
+            case Message.VoteResponse voteResponse -> !voteResponse.ballot().preVote();
             default -> false;
         };
     }

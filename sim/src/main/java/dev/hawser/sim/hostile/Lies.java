@@ -3,8 +3,8 @@ package dev.hawser.sim.hostile;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Body;
-import dev.hawser.protocol.log.Draft;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -35,7 +35,7 @@ public final class Lies {
     /** How to take a value apart and put it together again. */
     private record Anatomy(List<String> names, List<Method> getters, Constructor<?> constructor) {}
 
-    private static final Map<Class<?>, List<String>> NOT_RECORDS = Map.of(Draft.class,
+    private static final Map<Class<?>, List<String>> NOT_RECORDS = Map.of(UnsequencedAppend.class,
             List.of("tenantId", "tenant", "stream", "salt", "events"));
     private static final Map<Class<?>, Anatomy> ANATOMIES = new ConcurrentHashMap<>();
 
@@ -65,7 +65,7 @@ public final class Lies {
                             entry.body()),
                     changed -> rebuild.apply(entry((EntryFields) changed)), lies);
             case List<?> items -> collectItems(field, items, rebuild, lies);
-            case Record _,Draft _ when !(value instanceof Hash || value instanceof Id128) -> {
+            case Record _,UnsequencedAppend _ when !(value instanceof Hash || value instanceof Id128) -> {
                 Anatomy anatomy = ANATOMIES.computeIfAbsent(value.getClass(), Lies::anatomy);
                 @Nullable
                 Object[] parts = anatomy.getters.stream().map(getter -> get(getter, value)).toArray();

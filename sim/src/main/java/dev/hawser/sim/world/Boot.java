@@ -8,8 +8,8 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.loop.Platform;
+import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
-import dev.hawser.peer.message.Parcel;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
@@ -176,7 +176,7 @@ public final class Boot implements Platform {
         later(0, () -> {
             world.network.rekey(this);
             engine().useSigner(machine.signer);
-            world.trace(() -> this + " signs with key " + Words.rank(signer.enrolment().rank()));
+            world.trace(() -> this + " signs with key " + Words.rank(signer.keyCertificate().rank()));
             world.reach(Landmark.KEY_ADOPTED, this);
         });
     }
@@ -207,9 +207,9 @@ public final class Boot implements Platform {
     }
 
     @Override
-    public void send(int node, List<Parcel> frame) {
+    public void send(int node, List<EncodedMessage> frame) {
         world.network.send(this, node,
-                new Frame(world.cluster(), frame.stream().map(Parcel::message).toList()));
+                new Frame(world.cluster(), frame.stream().map(EncodedMessage::message).toList()));
     }
 
     @Override
@@ -230,7 +230,7 @@ public final class Boot implements Platform {
         world.trace(() -> this + " has directory version " + directory.version());
         directory.topology().nodes().forEach(each -> machine.knownFloors.merge(each.id(), each.keyFloor(), Math::max));
         IssuedKey issued = engine().issuedKey();
-        if (issued != null && issued.rank() > machine.signer.enrolment().rank()) {
+        if (issued != null && issued.rank() > machine.signer.keyCertificate().rank()) {
             // The bundle is written on another thread, and perhaps to another disk.
             later(world.vary(2 * world.shape.syncNanos()),
                     () -> machine.install(world.keys.signer(node(), issued.rank())));

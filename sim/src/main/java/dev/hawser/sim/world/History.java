@@ -10,10 +10,10 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.quorum.Roster;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,16 +34,16 @@ public final class History {
         public final Boot maker;
         /** The entry before it, or null for a shard's first. */
         public final @Nullable Fact before;
-        /** The roster in force once it is in a log. */
-        public final Roster roster;
+        /** The configuration in force once it is in a log. */
+        public final Configuration configuration;
         final BitSet syncedBy = new BitSet();
 
-        Fact(Entry entry, Seal seal, Boot maker, @Nullable Fact before, Roster roster) {
+        Fact(Entry entry, Seal seal, Boot maker, @Nullable Fact before, Configuration configuration) {
             this.entry = entry;
             this.seal = seal;
             this.maker = maker;
             this.before = before;
-            this.roster = roster;
+            this.configuration = configuration;
         }
 
         /** Whether a sync on that node has ever covered it. */
@@ -81,9 +81,9 @@ public final class History {
         return logs.get(Shards.ordinal(shard));
     }
 
-    /** The newest committed roster. */
-    public Roster roster(int shard) {
-        return log(shard).isEmpty() ? founding(shard) : log(shard).getLast().roster;
+    /** The newest committed configuration. */
+    public Configuration configuration(int shard) {
+        return log(shard).isEmpty() ? founding(shard) : log(shard).getLast().configuration;
     }
 
     /** A stream's committed events. */
@@ -147,9 +147,9 @@ public final class History {
             return known;
         }
         Fact before = facts.get(entry.header().previous());
-        Fact fact = new Fact(entry, seal, boot, before, entry.body() instanceof Control control
-                ? control.roster()
-                : before == null ? founding(entry.shard()) : before.roster);
+        Fact fact = new Fact(entry, seal, boot, before, entry.body() instanceof ControlEntry controlEntry
+                ? controlEntry.configuration()
+                : before == null ? founding(entry.shard()) : before.configuration);
         facts.put(entry.hash(), fact);
         world.trace(() -> boot + " makes " + fact);
         if (!isForged(fact)) {
@@ -166,11 +166,12 @@ public final class History {
         while (committed.size() < index) {
             Fact fact = log.get(committed.size());
             committed.add(fact);
-            if (fact.entry.body() instanceof Batch batch) {
+            if (fact.entry.body() instanceof EventBatch eventBatch) {
                 List<StoredEvent> events = streams.computeIfAbsent(
-                        List.of(batch.draft().tenant(), batch.draft().stream()), _ -> new ArrayList<>());
-                for (long version = batch.firstVersion(); version <= batch.lastVersion(); version++) {
-                    events.add(batch.stored(version, fact.entry.index()));
+                        List.of(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream()),
+                        _ -> new ArrayList<>());
+                for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
+                    events.add(eventBatch.stored(version, fact.entry.index()));
                 }
             }
             world.trace(() -> boot + " is first to commit " + fact);
@@ -178,7 +179,7 @@ public final class History {
         }
     }
 
-    private Roster founding(int shard) {
-        return Roster.founding(directory.genesis().voters(shard));
+    private Configuration founding(int shard) {
+        return Configuration.founding(directory.genesis().voters(shard));
     }
 }

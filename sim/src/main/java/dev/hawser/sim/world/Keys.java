@@ -7,7 +7,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.peer.gate.Peer;
-import dev.hawser.protocol.crypto.Enrolment;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import java.nio.ByteBuffer;
@@ -71,7 +71,8 @@ public final class Keys {
         return signers.computeIfAbsent(new Peer(node, rank), _ -> {
             SigningKey key = fresh();
             return new Signer(genesis.cluster(),
-                    Enrolment.issue(genesis.cluster(), authority(KeyRank.authority(rank)), node, rank, key.publicKey()),
+                    KeyCertificate.issue(genesis.cluster(), authority(KeyRank.authority(rank)), node, rank,
+                            key.publicKey()),
                     key);
         });
     }

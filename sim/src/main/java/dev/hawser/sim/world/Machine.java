@@ -34,7 +34,7 @@ public final class Machine {
     Machine(World world, Signer signer, boolean twin) {
         this.world = world;
         this.signer = signer;
-        node = signer.enrolment().node();
+        node = signer.keyCertificate().node();
         name = (twin ? "twin" : "n") + node;
         disk = new SimulatedDisk(world.dice.nextLong());
         firstBoot = !twin;
@@ -156,8 +156,8 @@ public final class Machine {
 
     /** Puts a key in the bundle, as a rotation or a re-enrolment does. */
     public void install(Signer newer) {
-        if (newer.enrolment().rank() > signer.enrolment().rank()) {
-            world.trace(() -> this + " takes key " + Words.rank(newer.enrolment().rank()));
+        if (newer.keyCertificate().rank() > signer.keyCertificate().rank()) {
+            world.trace(() -> this + " takes key " + Words.rank(newer.keyCertificate().rank()));
             signer = newer;
             if (boot != null) {
                 boot.useKey(newer);

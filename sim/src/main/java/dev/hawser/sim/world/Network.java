@@ -31,7 +31,7 @@ public final class Network {
     public record Recording(Machine sender, Peer from, int to, byte[] bytes) {}
 
     private static final int RECORDINGS = 128;
-    private static final int SILENT_PULSES = 20;
+    private static final int SILENT_HEARTBEATS = 20;
 
     private final World world;
     private final Dice dice;
@@ -84,7 +84,7 @@ public final class Network {
         changed();
     }
 
-    /** Adds up to this much delay to each frame from or to the machine, and half of it to each pulse. */
+    /** Adds up to this much delay to each frame from or to the machine, and half of it to each heartbeat. */
     public void lag(Machine machine, long nanos) {
         world.trace(() -> machine + " lags by " + nanos / MILLI + " ms");
         lag.put(machine, nanos);
@@ -183,7 +183,7 @@ public final class Network {
 
     void join(Boot boot) {
         running.add(boot);
-        long period = world.shape.settings(boot.node()).pulseMillis() * MILLI;
+        long period = world.shape.settings(boot.node()).heartbeatMillis() * MILLI;
         boot.later(dice.nextLong(period), () -> beat(boot, period));
     }
 
@@ -212,26 +212,26 @@ public final class Network {
     private void beat(Boot boot, long period) {
         maintain(boot);
         for (Wire wire : List.copyOf(boot.wires.values())) {
-            if (++wire.silentPulses > SILENT_PULSES) {
+            if (++wire.silentHeartbeats > SILENT_HEARTBEATS) {
                 disconnect(wire);
             } else {
                 wire.deliver();
-                pulse(wire);
+                heartbeat(wire);
             }
         }
         boot.later(period, () -> beat(boot, period));
     }
 
-    private void pulse(Wire wire) {
+    private void heartbeat(Wire wire) {
         if (!carries(wire.from.machine, wire.to.machine) || wire.to.isPaused()) {
             return;
         }
-        byte[] pulse = wire.from.engine().liveness().pulse(wire.to.node());
+        byte[] heartbeat = wire.from.engine().failureDetector().heartbeat(wire.to.node());
         wire.to.later(world.shape.linkNanos() + lag(wire.from, wire.to) / 2, () -> {
             Wire back = reverse(wire);
             if (back != null) {
-                back.silentPulses = 0;
-                wire.to.engine().liveness().heard(wire.shown, ByteBuffer.wrap(pulse));
+                back.silentHeartbeats = 0;
+                wire.to.engine().failureDetector().heard(wire.shown, ByteBuffer.wrap(heartbeat));
             }
         });
     }
@@ -257,8 +257,8 @@ public final class Network {
 
     private boolean mayConnect(Boot from, Boot to) {
         return to.isAlive() && !to.isPaused() && carries(from.machine, to.machine) && carries(to.machine, from.machine)
-                && !refuses(to, new Peer(from.node(), from.machine.signer.enrolment().rank()))
-                && !refuses(from, new Peer(to.node(), to.machine.signer.enrolment().rank()));
+                && !refuses(to, new Peer(from.node(), from.machine.signer.keyCertificate().rank()))
+                && !refuses(from, new Peer(to.node(), to.machine.signer.keyCertificate().rank()));
     }
 
     private boolean refuses(Boot boot, Peer peer) {
@@ -278,7 +278,7 @@ public final class Network {
             wire.from.wires.put(wire.to.node(), wire);
             wire.from.engine().linked(wire.to.node());
         }
-        wires.forEach(this::pulse);
+        wires.forEach(this::heartbeat);
     }
 
     /** The sender's end closes now, and the other end when it is told, if it can be. */
@@ -294,7 +294,7 @@ public final class Network {
         if (wire.from.wires.remove(wire.to.node(), wire)) {
             world.trace(() -> wire.from + " loses its link to " + wire.to);
             wire.close(dice.oneIn(2));
-            wire.from.engine().liveness().lost(wire.to.node());
+            wire.from.engine().failureDetector().lost(wire.to.node());
         }
     }
 

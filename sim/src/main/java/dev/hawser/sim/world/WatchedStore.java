@@ -3,9 +3,9 @@ package dev.hawser.sim.world;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.ArrayDeque;
@@ -23,7 +23,7 @@ public final class WatchedStore implements Store {
         /** How much of the log a crash must not take away. */
         public int synced;
         public int committed;
-        public Promise syncedPromise = Promise.BLANK;
+        public HardState syncedHardState = HardState.BLANK;
         private int cuts;
     }
 
@@ -62,7 +62,7 @@ public final class WatchedStore implements Store {
         }
         shadow.synced = shadow.log.size();
         shadow.committed = (int) saved.committed().index();
-        shadow.syncedPromise = saved.promise();
+        shadow.syncedHardState = saved.hardState();
     }
 
     /** By shard. */
@@ -86,17 +86,18 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void append(Run run) {
-        world.tell(watcher -> watcher.storing(boot, run));
-        Shadow shadow = shadow(run.shard());
-        int kept = (int) run.first().index() - 1;
+    public void append(SealedBatch batch) {
+        world.tell(watcher -> watcher.storing(boot, batch));
+        Shadow shadow = shadow(batch.shard());
+        int kept = (int) batch.first().index() - 1;
         if (kept < shadow.log.size()) {
             shadow.log.subList(kept, shadow.log.size()).clear();
             shadow.synced = Math.min(shadow.synced, kept);
             shadow.cuts++;
             world.reach(Landmark.TRUNCATION, boot);
         }
-        List<History.Fact> facts = run.entries().stream().map(entry -> world.history.stored(boot, entry, run.seal()))
+        List<History.Fact> facts = batch.entries().stream()
+                .map(entry -> world.history.stored(boot, entry, batch.seal()))
                 .toList();
         shadow.log.addAll(facts);
         int cuts = shadow.cuts;
@@ -104,14 +105,14 @@ public final class WatchedStore implements Store {
             facts.forEach(fact -> fact.syncedBy.set(boot.node()));
             shadow.synced = shadow.cuts == cuts ? kept + facts.size() : shadow.synced;
         });
-        store.append(run);
+        store.append(batch);
     }
 
     @Override
-    public void save(int shard, Promise promise) {
+    public void save(int shard, HardState hardState) {
         Shadow shadow = shadow(shard);
-        unflushed.add(() -> shadow.syncedPromise = promise);
-        store.save(shard, promise);
+        unflushed.add(() -> shadow.syncedHardState = hardState);
+        store.save(shard, hardState);
     }
 
     @Override
@@ -130,10 +131,10 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public boolean repair(Run run) {
-        boolean repaired = store.repair(run);
+    public boolean repair(SealedBatch batch) {
+        boolean repaired = store.repair(batch);
         if (repaired) {
-            world.tell(watcher -> watcher.repaired(boot, run));
+            world.tell(watcher -> watcher.repaired(boot, batch));
             world.reach(Landmark.ENTRY_REPAIRED, boot);
         }
         return repaired;
@@ -159,8 +160,8 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void addNote(byte[] note) {
-        store.addNote(note);
+    public void addDirectoryRecord(byte[] directoryRecord) {
+        store.addDirectoryRecord(directoryRecord);
     }
 
     @Override
@@ -231,18 +232,18 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public @Nullable Run run(int shard, long index) {
+    public @Nullable SealedBatch run(int shard, long index) {
         return store.run(shard, index);
     }
 
     @Override
-    public int noteCount() {
-        return store.noteCount();
+    public int directoryRecordCount() {
+        return store.directoryRecordCount();
     }
 
     @Override
-    public byte @Nullable [] note(int number) {
-        return store.note(number);
+    public byte @Nullable [] directoryRecord(int number) {
+        return store.directoryRecord(number);
     }
 
     @Override

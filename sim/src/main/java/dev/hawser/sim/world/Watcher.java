@@ -4,7 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.transport.Identity;
 
 /** Sees what happens in a simulation, as it happens. */
@@ -24,10 +24,10 @@ public interface Watcher {
     default void made(History.Fact fact) {}
 
     /** A replica is about to store a run. */
-    default void storing(Boot boot, Run run) {}
+    default void storing(Boot boot, SealedBatch batch) {}
 
     /** A replica has replaced a damaged run with a peer's copy. */
-    default void repaired(Boot boot, Run run) {}
+    default void repaired(Boot boot, SealedBatch batch) {}
 
     /** A replica holds the entry to be committed. The history does not include it yet if this is the first. */
     default void committing(Boot boot, History.Fact fact) {}

@@ -15,7 +15,7 @@ final class Wire {
     final Boot to;
     /** What the sender's certificate said when the connection was made. */
     final Peer shown;
-    int silentPulses;
+    int silentHeartbeats;
 
     private final World world;
     private final ArrayDeque<InFlight> frames = new ArrayDeque<>();
@@ -26,7 +26,7 @@ final class Wire {
         this.world = world;
         this.from = from;
         this.to = to;
-        shown = new Peer(from.node(), from.machine.signer.enrolment().rank());
+        shown = new Peer(from.node(), from.machine.signer.keyCertificate().rank());
     }
 
     boolean hasRoom() {

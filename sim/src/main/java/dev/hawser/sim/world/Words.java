@@ -7,13 +7,13 @@ import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.Incarnation;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -27,48 +27,51 @@ public final class Words {
 
     public static String of(Entry entry) {
         return "s" + entry.shard() + " " + of(entry.position()) + " " + switch (entry.body()) {
-            case Batch batch -> batch.draft().tenant() + "/" + batch.draft().stream() + " v" + batch.firstVersion()
-                    + " " + ids(batch.draft().events());
-            case Control control -> of(control.roster()) + " directory " + control.directoryVersion();
+            case EventBatch eventBatch -> eventBatch.unsequenced().tenant() + "/" + eventBatch.unsequenced().stream()
+                    + " v" + eventBatch.firstVersion()
+                    + " " + ids(eventBatch.unsequenced().events());
+            case ControlEntry controlEntry ->
+                of(controlEntry.configuration()) + " directory " + controlEntry.directoryVersion();
         };
     }
 
-    public static String of(Roster roster) {
-        String move = roster.target() == roster.generation()
+    public static String of(Configuration configuration) {
+        String move = configuration.target() == configuration.generation()
                 ? ""
-                : (roster.joint() ? " joint g" : " learners g") + roster.target() + roster.incoming();
-        return "g" + roster.generation() + roster.voters() + move + " " + roster.members().stream()
-                .map(seat -> seat.node() + ":" + brief(seat.nonce()) + ":" + rank(seat.keyFloor())).toList();
+                : (configuration.joint() ? " joint g" : " learners g") + configuration.target()
+                        + configuration.incoming();
+        return "g" + configuration.generation() + configuration.voters() + move + " " + configuration.members().stream()
+                .map(seat -> seat.node() + ":" + brief(seat.incarnationId()) + ":" + rank(seat.keyFloor())).toList();
     }
 
-    public static String of(Voice voice) {
-        return voice.standing() + ":" + brief(voice.nonce());
+    public static String of(Incarnation incarnation) {
+        return incarnation.recoveryStatus() + ":" + brief(incarnation.incarnationId());
     }
 
     public static String of(Replica replica) {
         return "term " + replica.term() + " leader " + replica.leader() + (replica.leads() ? " (self) " : " ")
-                + of(replica.voice()) + " commit " + of(replica.chain().committed()) + " last "
-                + of(replica.chain().last()) + " " + of(replica.chain().roster());
+                + of(replica.incarnation()) + " commit " + of(replica.log().committed()) + " last "
+                + of(replica.log().last()) + " " + of(replica.log().configuration());
     }
 
     public static String of(Message message) {
         String shard = message instanceof Message.ForShard bound ? " s" + bound.shard() + " " : " ";
         return message.getClass().getSimpleName() + shard + switch (message) {
-            case Message.Append m -> "term " + m.term() + " " + of(m.runs().getFirst().first().position()) + ".."
-                    + of(m.runs().getLast().last().position());
-            case Message.Ack m -> "term " + m.term() + " " + of(m.synced()) + " " + of(m.voice())
+            case Message.Append m -> "term " + m.term() + " " + of(m.batches().getFirst().first().position()) + ".."
+                    + of(m.batches().getLast().last().position());
+            case Message.Ack m -> "term " + m.term() + " " + of(m.synced()) + " " + of(m.incarnation())
                     + (m.resendAfter() < 0 ? "" : " resend after " + m.resendAfter())
                     + (m.wantsProof() ? " wants proof" : "") + (m.echo() == 0 ? "" : " echo");
-            case Message.ShowTerm m -> of(m.proof().ballot()) + " sent " + m.sent();
-            case Message.Canvass m -> of(m.ballot());
-            case Message.Grant m -> of(m.ballot()) + " " + of(m.vote().voice());
+            case Message.AnnounceTerm m -> of(m.proof().ballot()) + " sent " + m.sent();
+            case Message.VoteRequest m -> of(m.ballot());
+            case Message.VoteResponse m -> of(m.ballot()) + " " + of(m.vote().incarnation());
             case Message.Resign m -> "term " + m.term() + " successor " + m.successor();
-            case Message.AskAttest m -> of(m.claim());
-            case Message.Attest m -> of(m.claim());
-            case Message.Proven m -> of(m.checkpoint().claim());
-            case Message.Fetch m -> "index " + m.index();
+            case Message.CosignRequest m -> of(m.body());
+            case Message.Cosignature m -> of(m.body());
+            case Message.CheckpointMessage m -> of(m.checkpoint().body());
+            case Message.RepairRequest m -> "index " + m.index();
             case Message.Pull m -> "after " + m.after();
-            case Message.Deltas m -> m.deltas().stream().map(delta -> of(delta.checkpoint().claim())).toList();
+            case Message.Deltas m -> m.deltas().stream().map(delta -> of(delta.checkpoint().body())).toList();
             default -> "";
         };
     }
@@ -99,12 +102,12 @@ public final class Words {
     }
 
     private static String of(Ballot ballot) {
-        return (ballot.binding() ? "vote" : "pre-vote") + " term " + ballot.term() + " for " + ballot.candidate()
+        return (!ballot.preVote() ? "vote" : "pre-vote") + " term " + ballot.term() + " for " + ballot.candidate()
                 + " last " + of(ballot.last());
     }
 
-    private static String of(Claim claim) {
-        return of(claim.position()) + " g" + claim.generation();
+    private static String of(CheckpointBody body) {
+        return of(body.position()) + " g" + body.generation();
     }
 
     private static String ids(List<Event> events) {

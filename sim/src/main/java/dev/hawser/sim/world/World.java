@@ -153,7 +153,7 @@ public final class World {
         for (Machine machine : machines) {
             Boot boot = machine.boot();
             text.append("  " + (boot == null ? machine + " down" : boot) + (machine.isIntact() ? "" : " (disk lost)")
-                    + " key " + Words.rank(machine.signer.enrolment().rank()) + " floor "
+                    + " key " + Words.rank(machine.signer.keyCertificate().rank()) + " floor "
                     + Words.rank(history.directory().keyFloor(machine.node)));
             if (boot != null) {
                 text.append(" directory " + boot.engine().directory().version() + " links " + boot.wires.keySet() + " "

@@ -92,7 +92,7 @@ class CutOffTest {
             s.assume(s.e.boot().engine().directory().topology().node(s.e.node).removed());
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
 
-            s.d.boot().engine().learnKeyFloor(s.d.signer().enrolment().rank() + 1);
+            s.d.boot().engine().learnKeyFloor(s.d.signer().keyCertificate().rank() + 1);
             s.run(200 * MILLI);
             assertRefused(s.ask(s.d, s.newRead(token)), ErrorCode.UNAVAILABLE);
             s.d.kill();

@@ -19,11 +19,11 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Header;
-import dev.hawser.protocol.log.Tip;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
@@ -65,27 +65,27 @@ class DraftTracesTest {
         Stage.play(s -> {
             long term = s.replica(s.a).term() + 1;
             s.nodes.forEach(Machine::cutPower);
-            s.dam((from, _, message) -> message instanceof Message.Canvass canvass && canvass.shard() == 0
-                    && !from.machine.equals(canvass.ballot().term() == term ? s.a : s.e));
+            s.dam((from, _, message) -> message instanceof Message.VoteRequest voteRequest && voteRequest.shard() == 0
+                    && !from.machine.equals(voteRequest.ballot().term() == term ? s.a : s.e));
             Stage.Dam aToC = s
                     .dam((from, to, message) -> from.machine.equals(s.a) && to == s.c.node && asksVote(message));
             Stage.Dam fromE = s
                     .dam((from, to, message) -> from.machine.equals(s.e) && to != s.c.node && asksVote(message));
             // Nobody tells A, B or D of E's term.
-            Stage.Dam news = s.dam((_, _, message) -> message instanceof Message.ShowTerm show && show.shard() == 0
+            Stage.Dam news = s.dam((_, _, message) -> message instanceof Message.AnnounceTerm show && show.shard() == 0
                     && show.proof().ballot().term() > term);
             s.nodes.forEach(Machine::start);
-            s.until("E votes for A", () -> s.replica(s.e).term() == term && s.replica(s.e).promise().votedFor() != 0);
+            s.until("E votes for A", () -> s.replica(s.e).term() == term && s.replica(s.e).hardState().votedFor() != 0);
             SimulatedDisk beforeVoting = s.c.disk.copy();
             s.until("E stands", () -> s.replica(s.e).term() > term);
             s.a.boot().pause(true);
-            s.until("C votes for E", () -> s.replica(s.c).term() > term && s.replica(s.c).promise().votedFor() != 0);
+            s.until("C votes for E", () -> s.replica(s.c).term() > term && s.replica(s.c).hardState().votedFor() != 0);
             s.run(20 * MILLI);
 
             s.c.restore(beforeVoting);
             s.dam((from, to, _) -> from.machine.equals(s.e) && to == s.c.node && s.replica(s.c) != null
                     && !s.anyLeads(s.e) && !fromE.held.isEmpty());
-            Stage.Dam toA = s.dam(Message.Grant.class, s.a);
+            Stage.Dam toA = s.dam(Message.VoteResponse.class, s.a);
             s.c.start();
             aToC.release();
             s.until("C votes for A", () -> !toA.held.isEmpty());
@@ -103,7 +103,8 @@ class DraftTracesTest {
     }
 
     private static boolean asksVote(Message message) {
-        return message instanceof Message.Canvass canvass && canvass.shard() == 0 && canvass.ballot().binding();
+        return message instanceof Message.VoteRequest voteRequest && voteRequest.shard() == 0
+                && !voteRequest.ballot().preVote();
     }
 
     @Test
@@ -113,7 +114,7 @@ class DraftTracesTest {
             SimulatedDisk beforeWinning = s.b.disk.copy();
             List<Stage.Dam.Held> votes = new ArrayList<>();
             s.dam((from, to, message) -> {
-                if (to == s.b.node && message instanceof Message.Grant) {
+                if (to == s.b.node && message instanceof Message.VoteResponse) {
                     votes.add(new Stage.Dam.Held(from, to, message));
                 }
                 return false;
@@ -128,8 +129,8 @@ class DraftTracesTest {
             s.b.start();
             s.until("B stands for the same term",
                     () -> everything.held.stream().anyMatch(each -> each.from().equals(s.b.boot())
-                            && each.message() instanceof Message.Canvass canvass && canvass.shard() == 0
-                            && canvass.ballot().term() == term));
+                            && each.message() instanceof Message.VoteRequest voteRequest && voteRequest.shard() == 0
+                            && voteRequest.ballot().term() == term));
             assertTrue(votes.size() >= 4);
             for (Stage.Dam.Held vote : votes) {
                 s.deliver(vote.from().machine, s.b, vote.message());
@@ -162,19 +163,20 @@ class DraftTracesTest {
             Position real = s.last(s.e);
             s.isolate(s.d, s.e);
             Reply.Appended x = s.commit(s.a);
-            Stage.Dam campaigns = s.dam((_, _, message) -> message instanceof Message.Canvass);
+            Stage.Dam campaigns = s.dam((_, _, message) -> message instanceof Message.VoteRequest);
             s.a.kill();
             s.until("B would vote", () -> !s.replica(s.b).isLed());
 
             Header header = new Header(0, real.term(), 1_000_000_000, real.hash(), Hash.ZERO, Hash.ZERO);
             Position claimed = header.position(s.world.cluster());
-            Ballot ballot = new Ballot(0, real.term() + 1, false, s.e.node, s.replica(s.e).voice().nonce(), claimed,
+            Ballot ballot = new Ballot(0, real.term() + 1, true, s.e.node, s.replica(s.e).incarnation().incarnationId(),
+                    claimed,
                     new Electorate(0, 0));
-            TermProof term = s.replica(s.e).promise().proof();
-            for (Tip tip : List.of(s.e.boot().store().run(0, real.index()).tip(),
-                    new Tip(header, s.e.signer().seal(claimed.hash())))) {
+            ElectionCertificate term = s.replica(s.e).hardState().proof();
+            for (SignedHead signedHead : List.of(s.e.boot().store().run(0, real.index()).signedHead(),
+                    new SignedHead(header, s.e.signer().seal(claimed.hash())))) {
                 s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b,
-                        new Message.Canvass(0, ballot, tip, term, null, WireReader.MAX_NUMBER));
+                        new Message.VoteRequest(0, ballot, signedHead, term, null, WireReader.MAX_NUMBER));
             }
             campaigns.remove();
             s.network.heal();
@@ -189,7 +191,8 @@ class DraftTracesTest {
             original.pause(true);
             Machine twin = s.world.addTwin(s.c);
             twin.start();
-            s.until("the twin is sure", () -> s.replica(twin).voice().standing() == Standing.SURE);
+            s.until("the twin is sure",
+                    () -> s.replica(twin).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
             s.isolate(s.a, s.b, s.c);
             original.pause(false);
 
@@ -246,10 +249,10 @@ class DraftTracesTest {
             Machine f = s.nodes.get(5);
             s.operator.move(0, ids(s.a, s.b, s.c, s.d, f));
             Stage.Dam lag = s.dam(Message.Append.class, s.d);
-            s.until("the joint entry commits", () -> s.world.history.roster(0).joint());
+            s.until("the joint entry commits", () -> s.world.history.configuration(0).joint());
             s.a.kill();
             s.c.kill();
-            assertFalse(s.replica(s.d).chain().roster().joint());
+            assertFalse(s.replica(s.d).log().configuration().joint());
             lag.remove();
 
             s.commit();

@@ -33,7 +33,7 @@ class GivingWayTest {
     }
 
     private static void find(Machine witness, Machine target, ProbeResult result) {
-        witness.boot().engine().liveness().clientAccess().probed(target.node, result);
+        witness.boot().engine().failureDetector().clientAccess().probed(target.node, result);
     }
 
     private static void assertNoElection(Stage s) {

@@ -16,28 +16,28 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Order;
 import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Batch;
-import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Electorate;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
-import dev.hawser.protocol.quorum.Voice;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.sim.Simulation;
 import dev.hawser.sim.hostile.Injector;
@@ -55,26 +55,26 @@ import org.junit.jupiter.api.Test;
 /** Each forgery is counted under its own reason and its sender, and changes no field of any replica. */
 class HostilePeerTest {
     /** The next entry of shard 0, as {@code sealer} would make it. */
-    private static Run next(Stage s, Signer sealer) {
-        return s.forger.run(sealer, 0, s.last(s.a).term(), s.last(s.a), s.forger.batch(TENANT, STREAM));
+    private static SealedBatch next(Stage s, Signer sealer) {
+        return s.forger.batch(sealer, 0, s.last(s.a).term(), s.last(s.a), s.forger.eventBatch(TENANT, STREAM));
     }
 
-    private static Message append(Run run) {
-        return new Message.Append(run.shard(), run.first().term(), List.of(run));
+    private static Message append(SealedBatch batch) {
+        return new Message.Append(batch.shard(), batch.first().term(), List.of(batch));
     }
 
     private static Message ack(Stage s, Machine from, Position synced) {
-        return new Message.Ack(0, s.last(s.a).term(), synced, s.replica(from).voice(), -1, false, 0);
+        return new Message.Ack(0, s.last(s.a).term(), synced, s.replica(from).incarnation(), -1, false, 0);
     }
 
     @Test
     void theSameEntryWithNothingWrongIsAccepted() {
         Stage.play(s -> {
-            Run run = next(s, s.a.signer());
-            s.world.history.tolerate(run.first());
+            SealedBatch batch = next(s, s.a.signer());
+            s.world.history.tolerate(batch.first());
             s.isolate(s.b);
-            s.deliver(s.a, s.b, append(run));
-            s.until("B takes it", () -> s.last(s.b).equals(run.last().position()));
+            s.deliver(s.a, s.b, append(batch));
+            s.until("B takes it", () -> s.last(s.b).equals(batch.last().position()));
             s.endsDown();
         });
     }
@@ -82,14 +82,15 @@ class HostilePeerTest {
     @Test
     void aWrongSignature() {
         Stage.play(s -> {
-            Run run = next(s, s.a.signer());
-            Signer unenrolled = new Signer(s.world.cluster(), s.a.signer().enrolment(), s.world.keys.fresh());
+            SealedBatch batch = next(s, s.a.signer());
+            Signer unenrolled = new Signer(s.world.cluster(), s.a.signer().keyCertificate(), s.world.keys.fresh());
             SigningKey own = s.world.keys.fresh();
             Signer selfEnrolled = new Signer(s.world.cluster(),
-                    Enrolment.issue(s.world.cluster(), own, s.a.node, KeyRank.of(0, 1), own.publicKey()), own);
-            for (Seal seal : List.of(s.a.signer().seal(Hash.ZERO), unenrolled.seal(run.last().hash()),
-                    selfEnrolled.seal(run.last().hash()))) {
-                s.assertRejected(Rejection.BAD_SIGNATURE, s.a.signer(), s.b, append(new Run(run.entries(), seal)));
+                    KeyCertificate.issue(s.world.cluster(), own, s.a.node, KeyRank.of(0, 1), own.publicKey()), own);
+            for (Seal seal : List.of(s.a.signer().seal(Hash.ZERO), unenrolled.seal(batch.last().hash()),
+                    selfEnrolled.seal(batch.last().hash()))) {
+                s.assertRejected(Rejection.BAD_SIGNATURE, s.a.signer(), s.b,
+                        append(new SealedBatch(batch.entries(), seal)));
             }
         });
     }
@@ -106,13 +107,13 @@ class HostilePeerTest {
             s.operator.createTenant("neighbour", 1, _ -> {});
             s.settle();
             Position end = s.last(s.a);
-            Batch ours = s.forger.batch(TENANT, STREAM);
+            EventBatch ours = s.forger.eventBatch(TENANT, STREAM);
             s.assertRejected(Rejection.WRONG_SHARD, s.a.signer(), s.b,
-                    new Message.Append(0, end.term(), List.of(s.forger.run(s.a.signer(), 1, end.term(), end, ours))));
+                    new Message.Append(0, end.term(), List.of(s.forger.batch(s.a.signer(), 1, end.term(), end, ours))));
             s.assertRejected(Rejection.WRONG_SHARD, s.a.signer(), s.b,
-                    append(s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch("neighbour", STREAM))));
+                    append(s.forger.batch(s.a.signer(), 0, end.term(), end, s.forger.eventBatch("neighbour", STREAM))));
             s.assertRejected(Rejection.MISROUTED, s.a.signer(), s.b,
-                    append(s.forger.run(s.a.signer(), 2, end.term(), end, ours)));
+                    append(s.forger.batch(s.a.signer(), 2, end.term(), end, ours)));
         });
     }
 
@@ -120,8 +121,8 @@ class HostilePeerTest {
     void aWrongTerm() {
         Stage.play(s -> {
             Position end = s.last(s.a);
-            Batch batch = s.forger.batch(TENANT, STREAM);
-            Run later = s.forger.run(s.a.signer(), 0, end.term() + 1, end, batch);
+            EventBatch eventBatch = s.forger.eventBatch(TENANT, STREAM);
+            SealedBatch later = s.forger.batch(s.a.signer(), 0, end.term() + 1, end, eventBatch);
             s.assertRejected(Rejection.UNPROVEN_TERM, s.a.signer(), s.b, append(later));
             s.assertRejected(Rejection.UNPROVEN_TERM, s.a.signer(), s.b,
                     new Message.Append(0, end.term(), List.of(later)));
@@ -129,7 +130,7 @@ class HostilePeerTest {
             s.a.kill();
             s.commit();
             s.assertRejected(Rejection.STALE_TERM, s.a.signer(), s.c,
-                    append(s.forger.run(s.a.signer(), 0, end.term(), end, batch)));
+                    append(s.forger.batch(s.a.signer(), 0, end.term(), end, eventBatch)));
         });
     }
 
@@ -137,14 +138,15 @@ class HostilePeerTest {
     void aWrongLink() {
         Stage.play(s -> {
             Position end = s.last(s.a);
-            Batch batch = s.forger.batch(TENANT, STREAM);
-            Run astray = s.forger.run(s.a.signer(), 0, end.term(), new Position(end.term(), end.index(), Hash.ZERO),
-                    batch);
+            EventBatch eventBatch = s.forger.eventBatch(TENANT, STREAM);
+            SealedBatch astray = s.forger.batch(s.a.signer(), 0, end.term(),
+                    new Position(end.term(), end.index(), Hash.ZERO),
+                    eventBatch);
             s.assertRejected(Rejection.BROKEN_CHAIN, s.a.signer(), s.b, append(astray));
             // The seal is on the second entry, which does not link to the first.
-            Run second = s.forger.run(s.a.signer(), 0, end.term(), astray.last().position(), batch);
+            SealedBatch second = s.forger.batch(s.a.signer(), 0, end.term(), astray.last().position(), eventBatch);
             s.assertRejected(Rejection.BROKEN_CHAIN, s.a.signer(), s.b,
-                    append(new Run(List.of(next(s, s.a.signer()).first(), second.first()), second.seal())));
+                    append(new SealedBatch(List.of(next(s, s.a.signer()).first(), second.first()), second.seal())));
         });
     }
 
@@ -171,7 +173,8 @@ class HostilePeerTest {
             Stage.Dam acks = s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack);
             Call x = s.send(s.a, s.newAppend());
             s.run(50 * MILLI);
-            Voice twin = new Voice(s.replica(s.c).voice().nonce() + 1, Standing.SURE);
+            Incarnation twin = new Incarnation(s.replica(s.c).incarnation().incarnationId() + 1,
+                    RecoveryStatus.RECOVERED);
             s.deliver(s.c, s.a, new Message.Ack(0, s.last(s.a).term(), s.last(s.a), twin, -1, false, 0));
             s.never(100 * MILLI, "the twin's ack counts", () -> x.reply() != null);
             acks.release();
@@ -183,12 +186,12 @@ class HostilePeerTest {
     void aWrongLastPosition() {
         Stage.play(s -> {
             Position end = s.last(s.e);
-            Ballot ballot = new Ballot(0, end.term() + 1, false, s.e.node, 1,
+            Ballot ballot = new Ballot(0, end.term() + 1, true, s.e.node, 1,
                     new Position(end.term(), end.index() + 1, end.hash()), new Electorate(0, 0));
             s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b,
-                    new Message.Canvass(0, ballot, null, null, null, 0));
-            s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b, new Message.Canvass(0, ballot,
-                    s.e.boot().store().run(0, end.index()).tip(), s.replica(s.e).promise().proof(), null, 0));
+                    new Message.VoteRequest(0, ballot, null, null, null, 0));
+            s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b, new Message.VoteRequest(0, ballot,
+                    s.e.boot().store().run(0, end.index()).signedHead(), s.replica(s.e).hardState().proof(), null, 0));
         });
     }
 
@@ -206,7 +209,7 @@ class HostilePeerTest {
                     .orElseThrow();
             s.deliver(s.c, s.e,
                     new Message.Ack(0, stale.term(), new Position(stale.term(), stale.index(), s.last(s.c).hash()),
-                            s.replica(s.c).voice(), -1, false, id));
+                            s.replica(s.c).incarnation(), -1, false, id));
             assertRefused(s.await(read), ErrorCode.UNAVAILABLE);
         });
     }
@@ -230,36 +233,39 @@ class HostilePeerTest {
     }
 
     @Test
-    void aMembersKeyGivesNoTermCommitOrRosterOnItsWordAlone() {
+    void aMembersKeyGivesNoTermCommitOrConfigurationOnItsWordAlone() {
         Stage.play(6, 1, s -> {
             Position end = s.last(s.a);
-            Roster roster = s.replica(s.a).chain().roster();
+            Configuration configuration = s.replica(s.a).log().configuration();
             Signer liar = s.e.signer();
             s.assertRejected(Rejection.NOT_LEADER, liar, s.b, append(next(s, liar)));
             s.assertRejected(Rejection.NOT_LEADER, s.a.signer(), s.b, append(next(s, liar)));
             s.assertRejected(Rejection.NOT_LEADER, liar, s.b, new Message.Resign(0, end.term(), s.b.node));
 
-            Ballot ballot = new Ballot(0, end.term() + 1, true, s.e.node, 1, end, roster.electorate());
-            Claim claim = new Claim(0, end, 0);
-            Seal seal = liar.seal(claim.digest(s.world.cluster()));
+            Ballot ballot = new Ballot(0, end.term() + 1, false, s.e.node, 1, end, configuration.electorate());
+            CheckpointBody body = new CheckpointBody(0, end, 0);
+            Seal seal = liar.seal(body.digest(s.world.cluster()));
             for (int copies : List.of(1, 3)) {
                 s.assertRejected(Rejection.NO_QUORUM, liar, s.b,
-                        new Message.ShowTerm(0, 0, s.forger.proof(ballot, roster, Collections.nCopies(copies, liar))));
+                        new Message.AnnounceTerm(0, 0,
+                                s.forger.proof(ballot, configuration, Collections.nCopies(copies, liar))));
                 s.assertRejected(Rejection.NO_QUORUM, liar, s.b,
-                        new Message.Proven(0, new Checkpoint(claim, Collections.nCopies(copies, seal))));
+                        new Message.CheckpointMessage(0, new Checkpoint(body, Collections.nCopies(copies, seal))));
             }
 
-            Control coup = new Control(Roster.founding(ids(s.a)), 0, s.replica(s.a).promise().proof());
+            ControlEntry coup = new ControlEntry(Configuration.founding(ids(s.a)), 0,
+                    s.replica(s.a).hardState().proof());
             s.assertRejected(Rejection.UNORDERED_ROSTER, s.a.signer(), s.b,
-                    append(s.forger.run(s.a.signer(), 0, end.term(), end, coup)));
+                    append(s.forger.batch(s.a.signer(), 0, end.term(), end, coup)));
             s.assertRejected(Rejection.BAD_SIGNATURE, liar, s.b,
                     new Message.Vouched(Vouch.sign(s.world.cluster(), 0, liar.key(), s.e.node, 1, 2, false)));
 
-            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(Change.RemoveNode.byForce(s.a.node)));
-            byte[] record = order.sign(s.world.cluster(), 0, liar.key());
+            SignedCommand command = new SignedCommand(Id128.random(s.world.dice), "", 0,
+                    List.of(Change.RemoveNode.byForce(s.a.node)));
+            byte[] record = command.sign(s.world.cluster(), 0, liar.key());
             s.nodes.forEach(node -> node.boot().engine().submit(record));
             s.never(2 * SECOND, "a member's key gives an order",
-                    () -> s.world.history.directory().outcome(order.id()) != null);
+                    () -> s.world.history.directory().outcome(command.id()) != null);
         });
     }
 
@@ -267,8 +273,10 @@ class HostilePeerTest {
     void aMembersKeyReachesNoOtherShard() {
         Stage.play(6, 1, s -> {
             Signer outsider = s.nodes.get(5).signer();
-            for (Message message : List.of(new Message.Fetch(0, 1), new Message.Probe(0, 1), append(next(s, outsider)),
-                    new Message.Ack(0, s.last(s.a).term(), s.last(s.a), new Voice(1, Standing.SURE), 0, true, 0))) {
+            for (Message message : List.of(new Message.RepairRequest(0, 1), new Message.Probe(0, 1),
+                    append(next(s, outsider)),
+                    new Message.Ack(0, s.last(s.a).term(), s.last(s.a), new Incarnation(1, RecoveryStatus.RECOVERED), 0,
+                            true, 0))) {
                 s.assertRejected(Rejection.NOT_MEMBER, outsider, s.a, message);
             }
         });
@@ -279,16 +287,17 @@ class HostilePeerTest {
         Stage.play(s -> {
             Request.Append victim = s.newAppend();
             s.commit(s.nodes, victim);
-            Run run = s.a.boot().store().run(0, s.last(s.a).index());
+            SealedBatch batch = s.a.boot().store().run(0, s.last(s.a).index());
             for (int i = 0; i < 10; i++) {
                 s.commit(s.nodes, s.newAppend(Request.Append.ANY_VERSION, 2000));
             }
-            Stage.Dam copies = s.dam(Message.Copy.class, s.b);
+            Stage.Dam copies = s.dam(Message.RepairResponse.class, s.b);
             s.flipBits(s.b, Spot.find(s.b, victim));
             assertRefused(s.ask(s.b, s.newRead(null)), ErrorCode.UNAVAILABLE);
             s.until("B asks for a copy", () -> !copies.held.isEmpty());
 
-            s.deliver(s.e, s.b, new Message.Copy(0, new Run(run.entries(), s.e.signer().seal(run.last().hash()))));
+            s.deliver(s.e, s.b, new Message.RepairResponse(0,
+                    new SealedBatch(batch.entries(), s.e.signer().seal(batch.last().hash()))));
             s.until("it is rejected",
                     () -> s.b.boot().engine().counters().rejections().total(Rejection.NOT_LEADER) == 1);
             assertEquals(0, s.world.timesReached(Landmark.ENTRY_REPAIRED));
@@ -300,7 +309,7 @@ class HostilePeerTest {
     @Test
     void aLeaderThatSignsTwoEntriesForOnePlaceIsDroppedWithEvidence() {
         Stage.play(s -> {
-            Run second = next(s, s.a.signer());
+            SealedBatch second = next(s, s.a.signer());
             s.commit(s.a);
             s.settle();
             Position end = s.last(s.b);

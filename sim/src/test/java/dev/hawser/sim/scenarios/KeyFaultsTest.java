@@ -13,20 +13,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Control;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.Claim;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Landmark;
@@ -60,12 +60,12 @@ class KeyFaultsTest {
                                 voters.stream().map(node -> node == leaving ? spare : node).toList()));
                     }
                     s.operator.rotateKeys(ids(s.e));
-                    s.until("the key is in use", () -> s.e.signer().enrolment().rank() > 1);
+                    s.until("the key is in use", () -> s.e.signer().keyCertificate().rank() > 1);
                     s.operator.order(changes.toArray(Change[]::new));
                     s.until("every log has retired the old key",
                             () -> held.stream()
-                                    .allMatch(shard -> history.roster(shard).member(s.e.node).keyFloor() > 1));
-                    assertTrue(held.stream().anyMatch(shard -> history.roster(shard).target() == 0),
+                                    .allMatch(shard -> history.configuration(shard).member(s.e.node).keyFloor() > 1));
+                    assertTrue(held.stream().anyMatch(shard -> history.configuration(shard).target() == 0),
                             "a copy still waits");
                 });
     }
@@ -105,7 +105,7 @@ class KeyFaultsTest {
             List<Reply.Appended> appended = new ArrayList<>(List.of(s.commit()));
             s.e.kill();
             for (Landmark step : List.of(Landmark.KEY_ADOPTED, Landmark.APPENDED, Landmark.KEY_RETIRED_IN_LOG)) {
-                long rank = s.a.signer().enrolment().rank();
+                long rank = s.a.signer().keyCertificate().rank();
                 s.operator.rotateKeys(ids(s.nodes.toArray(Machine[]::new)));
                 Machine leader = s.leader(s.nodes);
                 s.send(leader, s.newAppend());
@@ -123,7 +123,8 @@ class KeyFaultsTest {
             s.settle();
 
             Position end = s.last(s.e);
-            Run forged = s.forger.run(first, 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM));
+            SealedBatch forged = s.forger.batch(first, 0, end.term(), end,
+                    s.forger.eventBatch(Stage.TENANT, Stage.STREAM));
             s.assume(s.anyLeads(s.a));
             for (Machine node : List.of(s.e, f)) {
                 appended.forEach(each -> assertTrue(s.read(node, each.token()).head() >= each.version()));
@@ -152,11 +153,12 @@ class KeyFaultsTest {
 
             Signer minted = s.world.keys.signer(s.a.node, KeyRank.of(0, 99));
             s.assertRejected(Rejection.RETIRED_KEY, minted, s.b, new Message.Resign(0, term, 0));
-            Order order = new Order(Id128.random(s.world.dice), "", 0, List.of(Change.RemoveNode.byForce(s.e.node)));
+            SignedCommand command = new SignedCommand(Id128.random(s.world.dice), "", 0,
+                    List.of(Change.RemoveNode.byForce(s.e.node)));
             s.nodes.forEach(
-                    node -> node.boot().engine().submit(order.sign(s.world.cluster(), 0, s.world.keys.authority(0))));
+                    node -> node.boot().engine().submit(command.sign(s.world.cluster(), 0, s.world.keys.authority(0))));
             s.never(2 * SECOND, "the old authority gives an order",
-                    () -> s.world.history.directory().outcome(order.id()) != null);
+                    () -> s.world.history.directory().outcome(command.id()) != null);
         });
     }
 
@@ -166,7 +168,7 @@ class KeyFaultsTest {
             s.dam((_, to, message) -> to == s.e.node && message instanceof Message.Deltas);
             s.assume(!s.e.boot().leads(DIRECTORY));
             s.operator.rotateAuthority();
-            s.until("A has its new key", () -> KeyRank.authority(s.a.signer().enrolment().rank()) == 1);
+            s.until("A has its new key", () -> KeyRank.authority(s.a.signer().keyCertificate().rank()) == 1);
             s.commit();
             s.run(10 * MILLI);
             Rejections counted = s.e.boot().engine().counters().rejections();
@@ -186,11 +188,13 @@ class KeyFaultsTest {
 
             // E has not heard of the retirement, and takes the entry.
             Position end = s.last(s.e);
-            Run forged = s.forger.run(stolen, 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM));
+            SealedBatch forged = s.forger.batch(stolen, 0, end.term(), end,
+                    s.forger.eventBatch(Stage.TENANT, Stage.STREAM));
             s.world.history.tolerate(forged.first());
             s.network.deliver(Stage.peer(stolen), s.e.boot(), s.forger.frame(
                     new Message.Append(0, end.term(), List.of(forged)),
-                    new Message.Ack(0, end.term(), forged.last().position(), s.replica(s.a).voice(), -1, false, 0)));
+                    new Message.Ack(0, end.term(), forged.last().position(), s.replica(s.a).incarnation(), -1, false,
+                            0)));
             s.run(SECOND);
             assertEquals(forged.last().position(), s.last(s.e));
             assertEquals(end.index(), s.committed(s.e));
@@ -213,15 +217,17 @@ class KeyFaultsTest {
             s.operator.move(0, ids(s.a, s.b, s.c, s.d, f));
             s.until("F has an empty replica", () -> s.replica(f) != null);
 
-            Roster roster = Roster.founding(ids(s.a, s.b, s.c, s.d, s.e));
+            Configuration configuration = Configuration.founding(ids(s.a, s.b, s.c, s.d, s.e));
             Position origin = Position.origin(s.world.cluster(), 0);
-            TermProof proof = s.forger.proof(new Ballot(0, 99, true, s.a.node, 0, origin, roster.electorate()), roster,
+            ElectionCertificate proof = s.forger.proof(
+                    new Ballot(0, 99, false, s.a.node, 0, origin, configuration.electorate()), configuration,
                     stolen);
-            Run opening = s.forger.run(stolen.getFirst(), 0, 99, origin, new Control(roster, 0, proof));
-            Claim claim = new Claim(0, opening.last().position(), 0);
-            Message proven = new Message.Proven(0, new Checkpoint(claim,
-                    stolen.stream().map(key -> key.seal(claim.digest(s.world.cluster()))).toList()));
-            for (Message message : List.of(new Message.ShowTerm(0, 1, proof),
+            SealedBatch opening = s.forger.batch(stolen.getFirst(), 0, 99, origin,
+                    new ControlEntry(configuration, 0, proof));
+            CheckpointBody body = new CheckpointBody(0, opening.last().position(), 0);
+            Message proven = new Message.CheckpointMessage(0, new Checkpoint(body,
+                    stolen.stream().map(key -> key.seal(body.digest(s.world.cluster()))).toList()));
+            for (Message message : List.of(new Message.AnnounceTerm(0, 1, proof),
                     new Message.Append(0, 99, List.of(opening)), proven)) {
                 s.assertRejected(Rejection.RETIRED_KEY, stolen.getFirst(), f, message);
             }
@@ -237,7 +243,8 @@ class KeyFaultsTest {
             s.rotate(s.a, s.b, s.c, s.d, s.e);
             s.commit();
             assertTrue(
-                    s.world.history.roster(1).members().stream().allMatch(seat -> seat.keyFloor() == KeyRank.of(0, 1)));
+                    s.world.history.configuration(1).members().stream()
+                            .allMatch(seat -> seat.keyFloor() == KeyRank.of(0, 1)));
         });
     }
 
@@ -246,7 +253,7 @@ class KeyFaultsTest {
         Stage.play(s -> {
             s.operator.revokeKey(s.c);
             s.until("the key is retired",
-                    () -> s.world.history.roster(0).member(s.c.node).keyFloor() > KeyRank.of(0, 1));
+                    () -> s.world.history.configuration(0).member(s.c.node).keyFloor() > KeyRank.of(0, 1));
             s.d.kill();
             s.e.kill();
             s.until("there is no quorum", () -> !s.anyLeads(s.a, s.b, s.c));

@@ -14,7 +14,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
@@ -218,7 +218,7 @@ class LivenessFaultsTest {
     @Test
     void anAppendThatWaitsForAnElectionIsRefusedOnceItsNodeIsCutOff() {
         Stage.play(s -> {
-            s.dam(Message.Canvass.class, s.b, s.c, s.d, s.e);
+            s.dam(Message.VoteRequest.class, s.b, s.c, s.d, s.e);
             s.a.kill();
             s.run(10 * MILLI);
             Call waiting = s.send(s.e, s.newAppend());
@@ -265,12 +265,15 @@ class LivenessFaultsTest {
             s.c.boot().pause(true);
             Machine twin = s.world.addTwin(s.c);
             twin.start();
-            s.until("the twin is sure", () -> s.replica(twin).voice().standing() == Standing.SURE);
+            s.until("the twin is sure",
+                    () -> s.replica(twin).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
             s.world.scrap(twin);
             s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack ack
-                    && ack.voice().standing() == Standing.UNSURE && ack.synced().equals(s.last(s.b)));
+                    && ack.incarnation().recoveryStatus() == RecoveryStatus.UNVERIFIED
+                    && ack.synced().equals(s.last(s.b)));
             s.c.boot().pause(false);
-            s.until("C gives up its seat", () -> s.replica(s.c).voice().standing() == Standing.UNSURE);
+            s.until("C gives up its seat",
+                    () -> s.replica(s.c).incarnation().recoveryStatus() == RecoveryStatus.UNVERIFIED);
             s.isolate(s.d, s.e);
 
             CompletableFuture<Reply> replayed = s.c.boot().engine().vouch(old);
@@ -283,18 +286,18 @@ class LivenessFaultsTest {
 
     /** The directory's followers learn orders only from its commits, which an entry that they refuse would stop. */
     @Test
-    void theDirectoryOutlivesTheOnlyCopyOfAnOrderThatItsOwnRosterWouldFollow() {
+    void theDirectoryOutlivesTheOnlyCopyOfAnOrderThatItsOwnConfigurationWouldFollow() {
         Stage.play(s -> {
             Machine leader = s.nodes.stream().filter(node -> node.boot().leads(DIRECTORY)).findFirst().orElseThrow();
             Machine revoked = s.allBut(leader).getLast();
             Stage.Dam deltas = s.dam((_, _, message) -> message instanceof Message.Deltas);
-            long rank = revoked.signer().enrolment().rank();
+            long rank = revoked.signer().keyCertificate().rank();
             s.operator.revokeKey(revoked);
             s.until("the leader alone has the order",
                     () -> leader.boot().engine().directory().keyFloor(revoked.node) > rank);
             s.never(3 * SECOND, "its roster rests on that order",
-                    () -> leader.boot().engine().replica(DIRECTORY).chain()
-                            .roster().member(revoked.node).keyFloor() > rank);
+                    () -> leader.boot().engine().replica(DIRECTORY).log()
+                            .configuration().member(revoked.node).keyFloor() > rank);
 
             Message.Deltas lost = (Message.Deltas) deltas.held.getLast().message();
             s.nodes.forEach(Machine::cutPower);

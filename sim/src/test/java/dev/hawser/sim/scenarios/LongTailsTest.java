@@ -9,7 +9,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
@@ -47,12 +47,13 @@ class LongTailsTest {
         s.dam((from, _, message) -> from.machine.equals(s.a) && message instanceof Message.ForShard bound
                 && bound.shard() == 0);
         for (int sent = 0; sent < entries; sent += AT_ONCE) {
-            List<Run> runs = new ArrayList<>();
-            for (Position end = s.last(s.b); runs.size() < AT_ONCE; end = runs.getLast().last().position()) {
-                runs.add(s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM)));
-                s.world.history.tolerate(runs.getLast().first());
+            List<SealedBatch> batches = new ArrayList<>();
+            for (Position end = s.last(s.b); batches.size() < AT_ONCE; end = batches.getLast().last().position()) {
+                batches.add(s.forger.batch(s.a.signer(), 0, end.term(), end,
+                        s.forger.eventBatch(Stage.TENANT, Stage.STREAM)));
+                s.world.history.tolerate(batches.getLast().first());
             }
-            s.deliver(s.a, s.b, new Message.Append(0, s.last(s.b).term(), runs));
+            s.deliver(s.a, s.b, new Message.Append(0, s.last(s.b).term(), batches));
             s.run(15 * MILLI);
         }
     }

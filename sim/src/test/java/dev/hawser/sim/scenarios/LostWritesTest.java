@@ -55,7 +55,7 @@ class LostWritesTest {
             Stage.Dam entries = s.dam(Message.Append.class, s.c);
             s.network.heal();
             s.until("C follows the new leader", () -> s.replica(s.c).leader() == leader.node);
-            s.deliver(leader, s.c, new Message.Proven(0, checkpoint.join()));
+            s.deliver(leader, s.c, new Message.CheckpointMessage(0, checkpoint.join()));
             assertRefused(s.ask(s.c, s.newRead(x.token())), ErrorCode.BEHIND);
             assertEquals(version, s.read(s.c, old).head());
             Reply feed = s.ask(s.c, new Request.Feed(s.key, Stage.TENANT, null, 0, matched, 10, 200));
@@ -98,7 +98,7 @@ class LostWritesTest {
                 s.run(200 * MILLI);
             }
             s.dam((_, _, message) -> message instanceof Message.Append append && append.shard() == 0
-                    && append.runs().getLast().last().term() > before.term());
+                    && append.batches().getLast().last().term() > before.term());
             s.a.kill();
             s.until("there is a new leader", () -> s.anyLeads(s.b, s.c, s.d, s.e));
             s.assume(s.anyLeads(s.b));

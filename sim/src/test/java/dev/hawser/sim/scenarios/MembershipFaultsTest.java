@@ -15,15 +15,15 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.consensus.Chain;
+import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Order;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.Ballot;
-import dev.hawser.protocol.quorum.TermProof;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -47,39 +47,40 @@ class MembershipFaultsTest {
     @ValueSource(booleans = {false, true})
     void aVoteIsSentOnlyOnceSavedAndNeverGivenTwice(boolean saveFails) {
         Stage.play(s -> {
-            Stage.Dam votes = s.dam(Message.Grant.class, s.a, s.e);
-            s.dam((_, _, message) -> message instanceof Message.Canvass);
+            Stage.Dam votes = s.dam(Message.VoteResponse.class, s.a, s.e);
+            s.dam((_, _, message) -> message instanceof Message.VoteRequest);
             s.b.kill();
             s.run(SECOND);
             if (saveFails) {
                 s.c.disk.failNextSync();
             }
-            s.deliver(s.a, s.c, bindingCanvass(s, s.a));
+            s.deliver(s.a, s.c, bindingVoteRequest(s, s.a));
             s.run(100 * MILLI);
             assertEquals(saveFails ? 0 : 1, votes.held.size());
 
             s.c.cutPower();
             s.c.start();
-            boolean remembered = s.replica(s.c).promise().votedFor() == s.a.node
+            boolean remembered = s.replica(s.c).hardState().votedFor() == s.a.node
                     && s.replica(s.c).term() > s.last(s.c).term();
             assertTrue(remembered || saveFails);
-            s.deliver(s.e, s.c, bindingCanvass(s, s.e));
+            s.deliver(s.e, s.c, bindingVoteRequest(s, s.e));
             s.run(100 * MILLI);
             assertEquals(saveFails && remembered ? 0 : 1, votes.held.size());
         });
     }
 
     /** As if the candidate had won the pre-vote for the next term. */
-    private static Message bindingCanvass(Stage s, Machine candidate) {
-        Chain chain = s.replica(candidate).chain();
-        Ballot ballot = new Ballot(0, chain.last().term() + 1, false, candidate.node,
-                s.replica(candidate).voice().nonce(),
-                chain.last(), chain.roster().electorate());
+    private static Message bindingVoteRequest(Stage s, Machine candidate) {
+        RaftLog log = s.replica(candidate).log();
+        Ballot ballot = new Ballot(0, log.last().term() + 1, true, candidate.node,
+                s.replica(candidate).incarnation().incarnationId(),
+                log.last(), log.configuration().electorate());
         Store store = candidate.boot().store();
-        TermProof term = s.world.history.log(0).reversed().stream().map(fact -> fact.entry.body())
-                .filter(Control.class::isInstance).map(body -> ((Control) body).proof()).findFirst().orElseThrow();
-        return new Message.Canvass(0, ballot.asBinding(), store.run(0, chain.last().index()).tip(), term,
-                s.forger.proof(ballot, chain.roster(), List.of(s.a.signer(), s.d.signer(), s.e.signer())),
+        ElectionCertificate term = s.world.history.log(0).reversed().stream().map(fact -> fact.entry.body())
+                .filter(ControlEntry.class::isInstance).map(body -> ((ControlEntry) body).proof()).findFirst()
+                .orElseThrow();
+        return new Message.VoteRequest(0, ballot.asBinding(), store.run(0, log.last().index()).signedHead(), term,
+                s.forger.proof(ballot, log.configuration(), List.of(s.a.signer(), s.d.signer(), s.e.signer())),
                 WireReader.MAX_NUMBER);
     }
 
@@ -159,8 +160,9 @@ class MembershipFaultsTest {
             s.isolate(s.a);
             Call x = s.send(s.a, s.newAppend());
             List<CompletableFuture<Reply>> removals = s.allBut(s.a).stream()
-                    .map(node -> s.a.boot().engine().submit(s.operator.sign(new Order(Id128.random(s.world.dice), "", 0,
-                            List.of(Change.RemoveNode.byForce(node.node))))))
+                    .map(node -> s.a.boot().engine()
+                            .submit(s.operator.sign(new SignedCommand(Id128.random(s.world.dice), "", 0,
+                                    List.of(Change.RemoveNode.byForce(node.node))))))
                     .toList();
             s.commit(s.b, s.c, s.d, s.e);
             assertRefused(s.await(x), ErrorCode.OUTCOME_UNKNOWN);
@@ -175,12 +177,12 @@ class MembershipFaultsTest {
             s.nodes.forEach(Machine::cutPower);
             s.nodes.forEach(Machine::start);
             s.commit();
-            s.allBut(s.e).forEach(node -> assertNull(s.replica(node).chain().roster().member(s.e.node)));
+            s.allBut(s.e).forEach(node -> assertNull(s.replica(node).log().configuration().member(s.e.node)));
         });
     }
 
     @Test
-    void aJointRosterNeedsAMajorityOfEachSet() {
+    void aJointConfigurationNeedsAMajorityOfEachSet() {
         Stage.play(8, 1, s -> {
             Machine f = s.nodes.get(5);
             Machine g = s.nodes.get(6);
@@ -189,7 +191,8 @@ class MembershipFaultsTest {
             s.operator.move(0, ids(s.a, s.b, f, g, h));
             s.untilReached(Landmark.JOINT_ROSTER);
             Stage.Dam acks = s.dam(Message.Ack.class, everyone);
-            s.until("all hold it", () -> s.nodes.stream().allMatch(node -> s.replica(node).chain().roster().joint()));
+            s.until("all hold it",
+                    () -> s.nodes.stream().allMatch(node -> s.replica(node).log().configuration().joint()));
 
             s.isolate(s.c, s.d, s.e);
             acks.remove();
@@ -198,11 +201,11 @@ class MembershipFaultsTest {
             s.network.heal();
             s.isolate(s.b, g, h);
             s.never(10 * SECOND, "a majority of the union elects", () -> s.anyLeads(everyone));
-            assertFalse(s.world.history.roster(0).joint());
+            assertFalse(s.world.history.configuration(0).joint());
         });
     }
 
-    /** Followers would refuse the new roster, and appends would wait behind it. */
+    /** Followers would refuse the new configuration, and appends would wait behind it. */
     @Test
     void aMoveWaitsUntilAMajorityKnowsItsOrder() {
         Stage.play(6, 1, s -> {

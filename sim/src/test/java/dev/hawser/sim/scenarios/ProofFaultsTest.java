@@ -90,7 +90,7 @@ class ProofFaultsTest {
     @Test
     void aMajorityIsEnoughIfHealthyMembersWithholdTheirSeals() {
         Stage.play(s -> {
-            s.dam(Message.AskAttest.class, s.d, s.e);
+            s.dam(Message.CosignRequest.class, s.d, s.e);
             assertEquals(Set.copyOf(Stage.ids(s.a, s.b, s.c)), signers(s, s.b));
         });
     }

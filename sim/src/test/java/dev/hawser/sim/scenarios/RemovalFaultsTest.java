@@ -14,7 +14,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
@@ -28,16 +28,17 @@ class RemovalFaultsTest {
     void aNonMemberAndARemovedNodeAreRefusedOnOpenLinks() {
         Stage.play(7, 1, s -> {
             Message resign = new Message.Resign(0, s.last(s.a).term(), 0);
-            Message fetch = new Message.Fetch(0, 1);
+            Message fetch = new Message.RepairRequest(0, 1);
             s.assertRejected(Rejection.NOT_MEMBER, s.nodes.get(5).signer(), s.b, resign);
             s.assertRejected(Rejection.NOT_MEMBER, s.nodes.get(5).signer(), s.b, fetch);
 
             Position end = s.last(s.a);
             s.operator.order(Change.RemoveNode.byForce(s.a.node));
             s.until("B knows", () -> s.b.boot().engine().directory().keyFloor(s.a.node) == KeyRank.NONE_VALID);
-            Run run = s.forger.run(s.a.signer(), 0, end.term(), end, s.forger.batch(Stage.TENANT, Stage.STREAM));
+            SealedBatch batch = s.forger.batch(s.a.signer(), 0, end.term(), end,
+                    s.forger.eventBatch(Stage.TENANT, Stage.STREAM));
             for (Message message : List.of(resign, fetch, new Message.Pull(0),
-                    new Message.Append(0, end.term(), List.of(run)))) {
+                    new Message.Append(0, end.term(), List.of(batch)))) {
                 s.assertRejected(Rejection.RETIRED_KEY, s.a.signer(), s.b, message);
             }
         });
@@ -87,7 +88,7 @@ class RemovalFaultsTest {
         });
     }
 
-    /** At worst, a node that claims to be next to the directory draws every report that goes by pulses. */
+    /** At worst, a node that claims to be next to the directory draws every report that goes by heartbeats. */
     @Test
     void reportsGetPastANodeThatDrawsAndDropsThem() {
         Stage.play(1, Shape.plain(16, 5, 1), s -> {
@@ -105,7 +106,7 @@ class RemovalFaultsTest {
         Stage.play(new Shape(6, 5, 1, 200 * MICRO, 300 * MICRO, 64, 2000, false, false, true), s -> {
             Reply.Appended x = s.commit();
             s.e.cutPower();
-            s.until("its seat is taken", () -> s.world.history.roster(0).voters().contains(s.nodes.get(5).node));
+            s.until("its seat is taken", () -> s.world.history.configuration(0).voters().contains(s.nodes.get(5).node));
             assertEquals(x.version(), s.read(s.nodes.get(5), x.token()).head());
         });
     }

@@ -213,11 +213,11 @@ final class Stage {
     }
 
     Position last(Machine machine) {
-        return replica(machine).chain().last();
+        return replica(machine).log().last();
     }
 
     long committed(Machine machine) {
-        return replica(machine).chain().committed().index();
+        return replica(machine).log().committed().index();
     }
 
     boolean anyLeads(Machine... machines) {
@@ -256,7 +256,7 @@ final class Stage {
     }
 
     static Peer peer(Signer signer) {
-        return new Peer(signer.enrolment().node(), signer.enrolment().rank());
+        return new Peer(signer.keyCertificate().node(), signer.keyCertificate().rank());
     }
 
     void deliver(Machine from, Machine to, Message message) {
@@ -343,9 +343,10 @@ final class Stage {
     /** Rotates the nodes' keys, and waits until shard 0's log has retired the old ones. */
     void rotate(Machine... machines) {
         Map<Integer, Long> old = Stream.of(machines)
-                .collect(Collectors.toMap(machine -> machine.node, machine -> machine.signer().enrolment().rank()));
+                .collect(
+                        Collectors.toMap(machine -> machine.node, machine -> machine.signer().keyCertificate().rank()));
         operator.rotateKeys(ids(machines));
-        until("the old keys are retired", () -> world.history.roster(0).members().stream()
+        until("the old keys are retired", () -> world.history.configuration(0).members().stream()
                 .allMatch(seat -> seat.keyFloor() > old.getOrDefault(seat.node(), -1L)));
     }
 

@@ -73,14 +73,14 @@ class StrainTest {
         Stage.play(1, Shape.plain(5, 5, 400), s -> {
             s.nodes.forEach(s::isolate);
             s.run(2 * SECOND);
-            Stage.Dam canvasses = s.dam((_, _, message) -> message instanceof Message.Canvass);
+            Stage.Dam voteRequests = s.dam((_, _, message) -> message instanceof Message.VoteRequest);
             s.network.heal();
-            s.until("the campaigns start", () -> !canvasses.held.isEmpty());
+            s.until("the campaigns start", () -> !voteRequests.held.isEmpty());
             s.run(SECOND);
 
             for (Machine node : s.nodes) {
-                long campaigns = canvasses.held.stream().filter(held -> held.from().machine.equals(node))
-                        .map(held -> ((Message.Canvass) held.message()).shard()).distinct().count();
+                long campaigns = voteRequests.held.stream().filter(held -> held.from().machine.equals(node))
+                        .map(held -> ((Message.VoteRequest) held.message()).shard()).distinct().count();
                 assertTrue(campaigns > 0 && campaigns <= 256, node + " ran " + campaigns);
             }
         });
@@ -91,7 +91,8 @@ class StrainTest {
     void eachTermWithoutALeaderLastsLongerThanTheLast() {
         Stage.play(s -> {
             long term = s.replica(s.b).term();
-            s.dam((_, _, message) -> message instanceof Message.Grant grant && grant.ballot().binding());
+            s.dam((_, _, message) -> message instanceof Message.VoteResponse voteResponse
+                    && !voteResponse.ballot().preVote());
             s.a.kill();
             s.run(30 * SECOND);
             // Terms of at least 0.6, 1.2, 2.4, 4.8 and then 9.6 s.

@@ -3,7 +3,7 @@ package dev.hawser.storage.catalog;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.StoreSettings;
-import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -19,11 +19,12 @@ public final class Catalog {
     private static final int SAMPLES_PER_SEGMENT = 32;
 
     /** The catalog after all records below {@code address}, which is the start of a group. */
-    public record Image(long address, int nextIncarnation, List<StoredReplica.Image> replicas, List<Long> notes,
-            Census.Image census) {
+    public record Image(long address, int nextIncarnation, List<StoredReplica.Image> replicas,
+            List<Long> directoryRecords,
+            GarbageEstimator.Image garbageEstimator) {
         public static Image empty(StoreSettings settings) {
             return new Image(0, 1, List.of(), List.of(),
-                    new Census.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, new int[0]));
+                    new GarbageEstimator.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, new int[0]));
         }
 
         /** False only for incarnations that had been dropped by then. */
@@ -36,34 +37,34 @@ public final class Catalog {
 
         void write(WireWriter out) {
             out.number(address).number(nextIncarnation).list(replicas, StoredReplica.Image::write);
-            census.write(out.list(notes, (note, to) -> to.number(note)));
+            garbageEstimator.write(out.list(directoryRecords, (directoryRecord, to) -> to.number(directoryRecord)));
         }
 
         static Image read(WireReader in) {
             return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, StoredReplica.Image::read),
-                    in.list(Integer.MAX_VALUE, WireReader::number), Census.Image.read(in));
+                    in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in));
         }
     }
 
     public final Hash cluster;
-    public final Census census;
+    public final GarbageEstimator garbageEstimator;
     /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
     private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
-    private final List<Long> notes;
+    private final List<Long> directoryRecords;
     private int nextIncarnation;
 
     public Catalog(Hash cluster, Image image) {
         this.cluster = cluster;
-        census = new Census(image.census);
-        notes = new ArrayList<>(image.notes);
+        garbageEstimator = new GarbageEstimator(image.garbageEstimator);
+        directoryRecords = new ArrayList<>(image.directoryRecords);
         nextIncarnation = image.nextIncarnation;
         image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica)));
     }
 
     public synchronized Image image(long address) {
         return new Image(address, nextIncarnation, replicas().stream().map(StoredReplica::image).toList(),
-                new ArrayList<>(notes), census.image());
+                new ArrayList<>(directoryRecords), garbageEstimator.image());
     }
 
     @Nullable
@@ -114,33 +115,33 @@ public final class Catalog {
     }
 
     /** {@code end} is the address after the run's record. */
-    public void add(StoredReplica replica, RunSummary run, long end) {
-        int firstSample = census.count();
-        replica.add(new StoredReplica.Pending(run, firstSample, census.claim(end, replica.incarnation)),
-                census::replaced);
+    public void add(StoredReplica replica, BatchSummary batch, long end) {
+        int firstSample = garbageEstimator.count();
+        replica.add(new StoredReplica.Pending(batch, firstSample, garbageEstimator.claim(end, replica.incarnation)),
+                garbageEstimator::replaced);
     }
 
     public void lostData() {
         replicas().forEach(StoredReplica::lostData);
     }
 
-    public synchronized int noteCount() {
-        return notes.size();
+    public synchronized int directoryRecordCount() {
+        return directoryRecords.size();
     }
 
-    public synchronized long noteAddress(int number) {
-        return notes.get(number);
+    public synchronized long directoryRecordAddress(int number) {
+        return directoryRecords.get(number);
     }
 
     /** A note takes the place of those from its number on. One that would leave a gap is ignored. */
-    public synchronized void putNote(long number, long address) {
-        if (number <= notes.size()) {
-            dropNotesFrom((int) number);
-            notes.add(address);
+    public synchronized void putDirectoryRecord(long number, long address) {
+        if (number <= directoryRecords.size()) {
+            dropDirectoryRecordsFrom((int) number);
+            directoryRecords.add(address);
         }
     }
 
-    public synchronized void dropNotesFrom(int number) {
-        notes.subList(number, notes.size()).clear();
+    public synchronized void dropDirectoryRecordsFrom(int number) {
+        directoryRecords.subList(number, directoryRecords.size()).clear();
     }
 }

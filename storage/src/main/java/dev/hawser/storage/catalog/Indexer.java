@@ -3,10 +3,10 @@ package dev.hawser.storage.catalog;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexFiles;
 import dev.hawser.storage.index.Memtable;
-import dev.hawser.storage.index.RunSummary;
 import dev.hawser.storage.index.TableLayout;
 import dev.hawser.storage.log.LogFiles;
 import java.io.IOException;
@@ -29,10 +29,10 @@ public final class Indexer {
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
     /** The moment that the index files add up to, if any. */
     private Catalog.@Nullable Image covered;
-    private boolean snapshotIsStale;
-    private List<TableLayout> snapshotTables = List.of();
+    private boolean manifestIsStale;
+    private List<TableLayout> manifestTables = List.of();
     private IntPredicate mayBeLive = _ -> true;
-    private volatile long snapshotAddress;
+    private volatile long manifestAddress;
     private volatile boolean writing;
 
     public Indexer(Disk disk, LogFiles log, DiskState state, StoreSettings settings) {
@@ -42,20 +42,20 @@ public final class Indexer {
         files = new IndexFiles(disk, state, index, log.identity().secret(), settings);
     }
 
-    public void load(Snapshot snapshot, long checkBytes) throws IOException {
-        files.load(snapshot.tables(), checkBytes);
-        covered = snapshot.catalog();
-        adopt(snapshot);
+    public void load(Manifest manifest, long checkBytes) throws IOException {
+        files.load(manifest.tables(), checkBytes);
+        covered = manifest.catalog();
+        adopt(manifest);
     }
 
-    private void adopt(Snapshot snapshot) {
-        snapshotTables = snapshot.tables();
-        mayBeLive = snapshot.catalog().mayBeLive();
-        snapshotAddress = snapshot.catalog().address();
+    private void adopt(Manifest manifest) {
+        manifestTables = manifest.tables();
+        mayBeLive = manifest.catalog().mayBeLive();
+        manifestAddress = manifest.catalog().address();
     }
 
     /** Starts a new memtable. {@code image} is the catalog as of the last row of the old one. */
-    public void freeze(@Nullable RunSummary next, Catalog.@Nullable Image image) {
+    public void freeze(@Nullable BatchSummary next, Catalog.@Nullable Image image) {
         frozen.add(new Frozen(index.freeze(next), image));
     }
 
@@ -69,18 +69,18 @@ public final class Indexer {
     }
 
     /** A restart replays nothing below this. */
-    public long snapshotAddress() {
-        return snapshotAddress;
+    public long manifestAddress() {
+        return manifestAddress;
     }
 
     /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
     public boolean persistStep(long synced, BooleanSupplier mayStep) throws IOException {
-        if (snapshotIsStale && covered != null) {
-            Snapshot snapshot = new Snapshot(covered, files.layouts(), log.inventory(covered.address()));
-            snapshot.save(disk, log.identity());
-            snapshotIsStale = false;
-            adopt(snapshot);
-            files.deleteAllBut(snapshotTables);
+        if (manifestIsStale && covered != null) {
+            Manifest manifest = new Manifest(covered, files.layouts(), log.inventory(covered.address()));
+            manifest.save(disk, log.identity());
+            manifestIsStale = false;
+            adopt(manifest);
+            files.deleteAllBut(manifestTables);
             return true;
         }
         Frozen oldest = frozen.peek();
@@ -92,7 +92,7 @@ public final class Indexer {
             writing = false;
             frozen.remove();
             covered = oldest.image;
-            snapshotIsStale = true;
+            manifestIsStale = true;
         }
         return true;
     }
@@ -103,8 +103,8 @@ public final class Indexer {
             return false;
         }
         if (files.stepMerge()) {
-            snapshotIsStale = true;
-            files.deleteAllBut(snapshotTables);
+            manifestIsStale = true;
+            files.deleteAllBut(manifestTables);
         }
         return true;
     }

@@ -4,9 +4,9 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
-import dev.hawser.storage.index.RunSummary;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -22,15 +22,15 @@ public final class StoredReplica {
     /** An address at which there is never a record. */
     public static final long NOWHERE = 0;
 
-    /** An uncommitted run, and the samples of the {@link Census} that it claimed. */
-    public record Pending(RunSummary run, int firstSample, int endSample) {
+    /** An uncommitted run, and the samples of the {@link GarbageEstimator} that it claimed. */
+    public record Pending(BatchSummary batch, int firstSample, int endSample) {
         void write(WireWriter out) {
-            run.write(out);
+            batch.write(out);
             out.number(firstSample).number(endSample);
         }
 
         static Pending read(WireReader in) {
-            return new Pending(RunSummary.read(in), in.smallNumber(), in.smallNumber());
+            return new Pending(BatchSummary.read(in), in.smallNumber(), in.smallNumber());
         }
     }
 
@@ -41,11 +41,11 @@ public final class StoredReplica {
      * @param lostData whether the log was found damaged after that promise was saved
      */
     public record Image(int shard, int incarnation, Position committed, long committedAt, long controlAt,
-            long promiseAt,
+            long hardStateAt,
             boolean lostData, List<Pending> tail) {
         void write(WireWriter out) {
             committed.write(Shards.write(shard, out).number(incarnation)).number(committedAt).number(controlAt)
-                    .number(promiseAt).bool(lostData).list(tail, Pending::write);
+                    .number(hardStateAt).bool(lostData).list(tail, Pending::write);
         }
 
         static Image read(WireReader in) {
@@ -60,7 +60,7 @@ public final class StoredReplica {
     private Position committed;
     private long committedAt;
     private long controlAt;
-    private long promiseAt;
+    private long hardStateAt;
     private boolean lostData;
     /** The highest commit that the log records. */
     public long loggedCommit;
@@ -72,9 +72,9 @@ public final class StoredReplica {
         committed = image.committed;
         committedAt = image.committedAt;
         controlAt = image.controlAt;
-        promiseAt = image.promiseAt;
+        hardStateAt = image.hardStateAt;
         lostData = image.lostData;
-        image.tail.forEach(pending -> tail.put(pending.run.firstIndex(), pending));
+        image.tail.forEach(pending -> tail.put(pending.batch.firstIndex(), pending));
     }
 
     static StoredReplica empty(Hash cluster, int shard, int incarnation) {
@@ -84,7 +84,7 @@ public final class StoredReplica {
     }
 
     public Image image() {
-        return new Image(shard, incarnation, committed, committedAt, controlAt, promiseAt, lostData,
+        return new Image(shard, incarnation, committed, committedAt, controlAt, hardStateAt, lostData,
                 tail.isEmpty() ? List.of() : List.copyOf(tail.values()));
     }
 
@@ -92,8 +92,8 @@ public final class StoredReplica {
         return committed;
     }
 
-    public void promised(long address) {
-        promiseAt = address;
+    public void savedHardState(long address) {
+        hardStateAt = address;
         lostData = false;
     }
 
@@ -108,8 +108,8 @@ public final class StoredReplica {
             return committed;
         }
         Map.Entry<Long, Pending> holder = tail.floorEntry(index);
-        RunSummary run = holder == null ? null : holder.getValue().run;
-        return run != null && run.lastIndex() == index ? run.location(index).position() : null;
+        BatchSummary batch = holder == null ? null : holder.getValue().batch;
+        return batch != null && batch.lastIndex() == index ? batch.location(index).position() : null;
     }
 
     public boolean canTake(Entry first) {
@@ -119,30 +119,30 @@ public final class StoredReplica {
 
     /** Adds a run in place of those from its first index on, which go to {@code replaced}. */
     synchronized void add(Pending pending, Consumer<Pending> replaced) {
-        while (!tail.isEmpty() && tail.lastKey() >= pending.run.firstIndex()) {
+        while (!tail.isEmpty() && tail.lastKey() >= pending.batch.firstIndex()) {
             replaced.accept(tail.pollLastEntry().getValue());
         }
-        tail.put(pending.run.firstIndex(), pending);
+        tail.put(pending.batch.firstIndex(), pending);
     }
 
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
-    public void commit(long index, BiConsumer<StoredReplica, RunSummary> indexer) {
+    public void commit(long index, BiConsumer<StoredReplica, BatchSummary> indexer) {
         while (!tail.isEmpty()) {
-            RunSummary run = tail.firstEntry().getValue().run;
-            if (run.lastIndex() > index) {
+            BatchSummary batch = tail.firstEntry().getValue().batch;
+            if (batch.lastIndex() > index) {
                 return;
             }
-            indexer.accept(this, run);
-            commitFirst(run);
+            indexer.accept(this, batch);
+            commitFirst(batch);
         }
     }
 
-    private synchronized void commitFirst(RunSummary run) {
-        Location last = run.location(run.lastIndex());
+    private synchronized void commitFirst(BatchSummary batch) {
+        Location last = batch.location(batch.lastIndex());
         tail.pollFirstEntry();
         committed = last.position();
         committedAt = last.address();
-        if (run.isControl()) {
+        if (batch.isControl()) {
             controlAt = committedAt;
         }
     }
@@ -152,14 +152,14 @@ public final class StoredReplica {
         synchronized (this) {
             if (index > committed.index()) {
                 Map.Entry<Long, Pending> holder = tail.floorEntry(index);
-                RunSummary run = holder == null ? null : holder.getValue().run;
-                return run == null || index > run.lastIndex() ? null : run.location(index);
+                BatchSummary batch = holder == null ? null : holder.getValue().batch;
+                return batch == null || index > batch.lastIndex() ? null : batch.location(index);
             }
         }
         return index < 1 ? null : committedEntries.locate(incarnation, index);
     }
 
     public synchronized long lastIndex() {
-        return tail.isEmpty() ? committed.index() : tail.lastEntry().getValue().run.lastIndex();
+        return tail.isEmpty() ? committed.index() : tail.lastEntry().getValue().batch.lastIndex();
     }
 }

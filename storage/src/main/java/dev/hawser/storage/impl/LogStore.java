@@ -3,9 +3,9 @@ package dev.hawser.storage.impl;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
@@ -20,8 +20,8 @@ import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.Recovery;
-import dev.hawser.storage.write.Intake;
-import dev.hawser.storage.write.Recorder;
+import dev.hawser.storage.write.RecordWriter;
+import dev.hawser.storage.write.WriteQueue;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -35,9 +35,9 @@ public final class LogStore implements Store {
     private final Index index;
     private final Log log;
     private final Background background;
-    private final Lookups lookups;
-    private final Recorder recorder;
-    private final Intake intake;
+    private final StoreReader reader;
+    private final RecordWriter recordWriter;
+    private final WriteQueue writeQueue;
     private @Nullable Map<Integer, SavedReplica> recovered;
     private boolean closed;
 
@@ -49,11 +49,11 @@ public final class LogStore implements Store {
         index = recovery.indexer().index;
         recovered = recovery.replicas();
         log = new Log(files, recovery.end(), settings, state, host.writer(), this::beforeWrite, this::onSynced);
-        intake = new Intake(log, state, settings, host.onProgress());
+        writeQueue = new WriteQueue(log, state, settings, host.onProgress());
         background = new Background(disk, files, log, recovery, state, settings, host);
-        lookups = new Lookups(catalog, index, log.reader(), background::onIndexDamaged);
-        recorder = new Recorder(log, files.patches(), recovery, background, settings);
-        recorder.open(recovery);
+        reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged);
+        recordWriter = new RecordWriter(log, files.patches(), recovery, background, settings);
+        recordWriter.open(recovery);
     }
 
     /**
@@ -73,11 +73,11 @@ public final class LogStore implements Store {
     }
 
     private void beforeWrite() {
-        intake.gather();
+        writeQueue.gather();
     }
 
     private void onSynced() {
-        intake.reportSynced();
+        writeQueue.reportSynced();
         background.onSynced();
     }
 
@@ -89,50 +89,50 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void append(Run run) {
-        intake.write(run.shard(), run.weight(), () -> recorder.append(run));
+    public void append(SealedBatch batch) {
+        writeQueue.write(batch.shard(), batch.weight(), () -> recordWriter.append(batch));
     }
 
     @Override
-    public void save(int shard, Promise promise) {
-        intake.write(shard, 1, () -> recorder.save(shard, promise));
+    public void save(int shard, HardState hardState) {
+        writeQueue.write(shard, 1, () -> recordWriter.save(shard, hardState));
     }
 
     @Override
     public void commit(int shard, long index) {
-        intake.commit(shard, () -> recorder.commit(shard, index));
+        writeQueue.commit(shard, () -> recordWriter.commit(shard, index));
     }
 
     @Override
     public void drop(int shard) {
-        intake.writeNow(() -> recorder.drop(shard));
+        writeQueue.writeNow(() -> recordWriter.drop(shard));
     }
 
     @Override
-    public boolean repair(Run run) {
-        intake.settle(run.shard());
-        Log.Place place = lookups.placeOf(run);
+    public boolean repair(SealedBatch batch) {
+        writeQueue.settle(batch.shard());
+        Log.Place place = reader.placeOf(batch);
         if (place != null) {
-            recorder.patch(place, run);
+            recordWriter.patch(place, batch);
         }
         return place != null;
     }
 
     @Override
-    public void addNote(byte[] note) {
-        intake.writeNow(() -> recorder.addNote(note));
+    public void addDirectoryRecord(byte[] directoryRecord) {
+        writeQueue.writeNow(() -> recordWriter.addDirectoryRecord(directoryRecord));
     }
 
     @Override
     public long flush() {
-        return intake.flush();
+        return writeQueue.flush();
     }
 
     @Override
     public void tick() {
         if (!state.hasFailed()) {
-            intake.write(Intake.NO_SHARD, 0, recorder::tick);
-            intake.flush();
+            writeQueue.write(WriteQueue.NO_SHARD, 0, recordWriter::tick);
+            writeQueue.flush();
         }
     }
 
@@ -143,13 +143,13 @@ public final class LogStore implements Store {
 
     @Override
     public long synced() {
-        return intake.synced();
+        return writeQueue.synced();
     }
 
     /** Counts memtables that are overdue too, so that an index that falls behind slows the writes. */
     @Override
     public long backlogBytes() {
-        long waiting = intake.waitingBytes();
+        long waiting = writeQueue.waitingBytes();
         long synced = log.synced();
         return waiting + log.tail() - synced + index.overdueBytes();
     }
@@ -177,56 +177,56 @@ public final class LogStore implements Store {
     @Override
     public @Nullable Slot slot(int shard, long index) {
         settle(shard, index);
-        Location location = lookups.locate(shard, index);
+        Location location = reader.locate(shard, index);
         return location == null ? null : new Slot(location.position(), location.owner());
     }
 
     private void settle(int shard, long index) {
-        intake.settleCommits(shard);
+        writeQueue.settleCommits(shard);
         StoredReplica replica = catalog.replica(shard);
         if (replica == null || index > replica.committed().index()) {
-            intake.settle(shard);
+            writeQueue.settle(shard);
         }
     }
 
     @Override
     public Head head(int shard, Id128 streamKey) {
-        intake.settleCommits(shard);
-        return lookups.head(shard, streamKey);
+        writeQueue.settleCommits(shard);
+        return reader.head(shard, streamKey);
     }
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
-        intake.settleCommits(shard);
-        return lookups.findVersion(shard, streamKey, version);
+        writeQueue.settleCommits(shard);
+        return reader.findVersion(shard, streamKey, version);
     }
 
     @Override
     public long findEvent(int shard, Id128 eventKey) {
-        intake.settleCommits(shard);
-        return lookups.findEvent(shard, eventKey);
+        writeQueue.settleCommits(shard);
+        return reader.findEvent(shard, eventKey);
     }
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
         settle(shard, index);
-        return lookups.entry(shard, index);
+        return reader.entry(shard, index);
     }
 
     @Override
-    public @Nullable Run run(int shard, long index) {
+    public @Nullable SealedBatch run(int shard, long index) {
         settle(shard, index);
-        return lookups.run(shard, index);
+        return reader.run(shard, index);
     }
 
     @Override
-    public int noteCount() {
-        return catalog.noteCount();
+    public int directoryRecordCount() {
+        return catalog.directoryRecordCount();
     }
 
     @Override
-    public byte @Nullable [] note(int number) {
-        return lookups.note(number);
+    public byte @Nullable [] directoryRecord(int number) {
+        return reader.directoryRecord(number);
     }
 
     /** Makes all writes and commits durable, if the disk allows. Call it on the event loop, or after that has ended. */
@@ -237,8 +237,8 @@ public final class LogStore implements Store {
         }
         closed = true;
         background.stop();
-        intake.writeNow(recorder::logCommits);
-        intake.flush();
+        writeQueue.writeNow(recordWriter::logCommits);
+        writeQueue.flush();
         try (disk) {
             log.close();
             background.close();

@@ -15,7 +15,7 @@ public final class Index {
     private static final int LEAST_SPARE_ROWS = 32 << 10;
 
     /** Everything to search, newest first. Only the first memtable changes. */
-    private record View(List<Memtable> memtables, List<Table> tables) {}
+    private record View(List<Memtable> memtables, List<IndexTable> tables) {}
 
     private final int memtableRows;
     private volatile View view;
@@ -27,16 +27,16 @@ public final class Index {
         prepareSpare();
     }
 
-    public boolean hasRoomFor(RunSummary run) {
-        return view.memtables.getFirst().fits(run);
+    public boolean hasRoomFor(BatchSummary batch) {
+        return view.memtables.getFirst().fits(batch);
     }
 
-    public void add(int incarnation, RunSummary run) {
-        view.memtables.getFirst().add(incarnation, run);
+    public void add(int incarnation, BatchSummary batch) {
+        view.memtables.getFirst().add(incarnation, batch);
     }
 
     /** Starts a memtable that has room for {@code next}, and returns the one before it, to be written to a file. */
-    public synchronized Memtable freeze(@Nullable RunSummary next) {
+    public synchronized Memtable freeze(@Nullable BatchSummary next) {
         Memtable fresh = spare;
         if (fresh == null || (next != null && !fresh.fits(next))) {
             fresh = new Memtable(Math.max(memtableRows, next == null ? 0 : next.rows()));
@@ -61,12 +61,12 @@ public final class Index {
         return Math.max(0L, view.memtables.size() - 3) * memtableRows * Memtable.BYTES_PER_ROW;
     }
 
-    List<Table> tables() {
+    List<IndexTable> tables() {
         return view.tables;
     }
 
     /** Changes the tables and forgets a memtable that they now hold, in one step. */
-    synchronized void replace(List<Table> tables, @Nullable Memtable written) {
+    synchronized void replace(List<IndexTable> tables, @Nullable Memtable written) {
         List<Memtable> memtables = new ArrayList<>(view.memtables);
         memtables.remove(written);
         view = new View(List.copyOf(memtables), List.copyOf(tables));
@@ -115,7 +115,7 @@ public final class Index {
                 return true;
             }
         }
-        for (Table table : view.tables) {
+        for (IndexTable table : view.tables) {
             if (table.section(section).find(first, second, version, row)) {
                 return true;
             }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes memtables to files, and merges files of one level into one of the next. One thread at a time. */
 public final class IndexFiles {
-    private record Merge(List<Table> inputs, TableBuilder builder) {}
+    private record Merge(List<IndexTable> inputs, TableBuilder builder) {}
 
     private final Disk disk;
     private final DiskState state;
@@ -45,13 +45,13 @@ public final class IndexFiles {
     /** Opens a snapshot's files, deletes all others, and checks the newest {@code checkBytes} through. */
     public void load(List<TableLayout> layouts, long checkBytes) throws IOException {
         List<String> names = disk.list();
-        List<Table> tables = new ArrayList<>();
+        List<IndexTable> tables = new ArrayList<>();
         long unchecked = checkBytes;
         for (TableLayout layout : layouts) {
             if (!names.contains(layout.name())) {
                 throw new IndexDamagedException(layout.name());
             }
-            tables.add(new Table(disk, layout, secret));
+            tables.add(new IndexTable(disk, layout, secret));
             index.replace(tables, null);
             nextId = Math.max(nextId, layout.id() + 1);
             unchecked -= layout.fileBytes();
@@ -68,9 +68,9 @@ public final class IndexFiles {
     }
 
     /** Deletes the files that neither a snapshot, nor the index, nor a step under way needs. */
-    public void deleteAllBut(List<TableLayout> snapshot) throws IOException {
+    public void deleteAllBut(List<TableLayout> manifest) throws IOException {
         Set<String> needed = new HashSet<>();
-        snapshot.forEach(layout -> needed.add(layout.name()));
+        manifest.forEach(layout -> needed.add(layout.name()));
         layouts().forEach(layout -> needed.add(layout.name()));
         builders().forEach(builder -> needed.add(builder.layout.name()));
         for (String name : disk.list()) {
@@ -85,14 +85,14 @@ public final class IndexFiles {
      * full, the next call starts again.
      */
     public boolean stepWrite(Memtable memtable) throws IOException {
-        List<Table> tables = new ArrayList<>(index.tables());
+        List<IndexTable> tables = new ArrayList<>(index.tables());
         if (!memtable.isEmpty()) {
             TableBuilder builder = writing;
             if (builder == null) {
                 builder = start(0, memtable::count, section -> sortedRows(memtable, section));
             }
             writing = null; // A step that fails abandons its builder.
-            Table table = step(builder);
+            IndexTable table = step(builder);
             if (table == null) {
                 writing = builder;
                 return false;
@@ -122,11 +122,11 @@ public final class IndexFiles {
 
     /** Starts the merges that are due and have room, and returns whether any is under way. */
     public boolean planMerges(IntPredicate isLive) throws IOException {
-        List<Table> tables = index.tables();
+        List<IndexTable> tables = index.tables();
         for (int end = tables.size(); end >= mergeWidth; end--) {
             // Merging only a level's oldest tables keeps each level together, and the levels in order of age.
             int level = tables.get(end - 1).layout.level();
-            List<Table> inputs = tables.subList(end - mergeWidth, end);
+            List<IndexTable> inputs = tables.subList(end - mergeWidth, end);
             boolean areOldest = end == tables.size() || tables.get(end).layout.level() > level;
             if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)
                     && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
@@ -142,16 +142,16 @@ public final class IndexFiles {
     public boolean stepMerge() throws IOException {
         Map.Entry<Integer, Merge> lowest = merges.pollFirstEntry();
         Merge merge = lowest.getValue();
-        Table merged = step(merge.builder);
+        IndexTable merged = step(merge.builder);
         if (merged == null) {
             merges.put(lowest.getKey(), merge);
             return false;
         }
-        List<Table> tables = new ArrayList<>(index.tables());
+        List<IndexTable> tables = new ArrayList<>(index.tables());
         tables.add(tables.indexOf(merge.inputs.getFirst()), merged);
         tables.removeAll(merge.inputs);
         index.replace(tables, null);
-        merge.inputs.forEach(Table::close);
+        merge.inputs.forEach(IndexTable::close);
         return true;
     }
 
@@ -165,7 +165,7 @@ public final class IndexFiles {
         return new TableBuilder(disk, layout, secret, source);
     }
 
-    private @Nullable Table step(TableBuilder builder) throws IOException {
+    private @Nullable IndexTable step(TableBuilder builder) throws IOException {
         try {
             return builder.step(stepRows);
         } catch (IOException | IndexDamagedException | InternalError e) {
@@ -175,7 +175,7 @@ public final class IndexFiles {
     }
 
     public void close() throws IOException {
-        index.tables().forEach(Table::close);
+        index.tables().forEach(IndexTable::close);
         for (TableBuilder builder : builders()) {
             builder.abandon();
         }

@@ -28,29 +28,29 @@ public final class Memtable {
         eventHash = new RowHash(events, Section.EVENTS.words, 2);
     }
 
-    boolean fits(RunSummary run) {
-        return slotCount + run.entries() <= capacity && eventCount + run.events() <= capacity;
+    boolean fits(BatchSummary batch) {
+        return slotCount + batch.entries() <= capacity && eventCount + batch.events() <= capacity;
     }
 
     /** A head is published last, so whoever sees it can also find its slot, versions and ids. */
-    void add(int incarnation, RunSummary run) {
-        long[] words = run.words();
-        int keyAt = run.entries() * RunSummary.ENTRY_WORDS;
-        for (int entry = 0; entry < run.entries(); entry++) {
-            int from = entry * RunSummary.ENTRY_WORDS;
-            long index = run.firstIndex() + entry;
+    void add(int incarnation, BatchSummary batch) {
+        long[] words = batch.words();
+        int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
+        for (int entry = 0; entry < batch.entries(); entry++) {
+            int from = entry * BatchSummary.ENTRY_WORDS;
+            long index = batch.firstIndex() + entry;
             int at = slotCount * Section.SLOTS.words;
             slots[at] = Section.firstSlotWord(incarnation, index);
             slots[at + 1] = Section.secondSlotWord(incarnation, index);
             System.arraycopy(words, from, slots, at + 2, Location.WORDS);
             slotHash.put(slotCount++);
 
-            long count = words[from + RunSummary.EVENTS_AT];
+            long count = words[from + BatchSummary.EVENTS_AT];
             for (long event = 0; event < count; event++, keyAt += 2) {
                 at = eventCount * Section.VERSIONS.words;
-                versions[at] = words[from + RunSummary.STREAM_AT];
-                versions[at + 1] = Section.secondWord(words[from + RunSummary.STREAM_AT + 1], incarnation);
-                versions[at + 2] = words[from + RunSummary.VERSION_AT] + event;
+                versions[at] = words[from + BatchSummary.STREAM_AT];
+                versions[at + 1] = Section.secondWord(words[from + BatchSummary.STREAM_AT + 1], incarnation);
+                versions[at + 2] = words[from + BatchSummary.VERSION_AT] + event;
                 versions[at + 3] = index;
                 versionHash.put(eventCount);
                 at = eventCount * Section.EVENTS.words;

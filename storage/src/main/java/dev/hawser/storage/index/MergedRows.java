@@ -30,11 +30,11 @@ final class MergedRows implements TableBuilder.Rows {
         }
     }
 
-    MergedRows(Section section, List<Table> tables, IntPredicate isLive) {
+    MergedRows(Section section, List<IndexTable> tables, IntPredicate isLive) {
         this.section = section;
         this.isLive = isLive;
         cursors = new Cursor[tables.size()];
-        for (Table table : tables) {
+        for (IndexTable table : tables) {
             Cursor cursor = new Cursor(table.section(section));
             if (cursor.advance()) {
                 cursors[open++] = cursor;

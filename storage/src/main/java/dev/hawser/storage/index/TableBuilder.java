@@ -25,7 +25,7 @@ final class TableBuilder {
     private @Nullable SectionWriter writer;
     private @Nullable Rows rows;
     /** Once all rows are written. */
-    private @Nullable Table table;
+    private @Nullable IndexTable table;
     private long stripesDone;
 
     TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source) throws IOException {
@@ -38,7 +38,7 @@ final class TableBuilder {
 
     /** Copies so many rows, and returns the table if that completes it. */
     @Nullable
-    Table step(int mostRows) throws IOException {
+    IndexTable step(int mostRows) throws IOException {
         for (int copied = 0; copied < mostRows; copied++) {
             if (writer == null || rows == null) {
                 if (!sections.hasNext()) {
@@ -58,10 +58,10 @@ final class TableBuilder {
         return null;
     }
 
-    private @Nullable Table finish() throws IOException {
+    private @Nullable IndexTable finish() throws IOException {
         if (table == null) {
             output.resize(layout.fileBytes());
-            table = new Table(disk, layout, secret);
+            table = new IndexTable(disk, layout, secret);
         }
         long end = Math.min(table.parity.stripes(), stripesDone + STRIPES_PER_STEP);
         while (stripesDone < end) {

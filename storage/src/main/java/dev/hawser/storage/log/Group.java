@@ -11,13 +11,13 @@ record Group(long start, long end) {
     static final int HEADER_BYTES = 16;
 
     /** The length counts the header and the records. */
-    static byte[] header(Identity identity, long start, int length) {
+    static byte[] header(FolderIdentity identity, long start, int length) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putLong(identity.secret() ^ start).putInt(length);
         return header.putInt(Checksums.crc(header, 0, 12)).array();
     }
 
     /** The length in a header, or -1 if there is no sound header for this address. */
-    static int length(Identity identity, long start, ByteBuffer header) {
+    static int length(FolderIdentity identity, long start, ByteBuffer header) {
         boolean sound = header.getLong(0) == (identity.secret() ^ start)
                 && header.getInt(12) == Checksums.crc(header, 0, 12);
         return sound ? header.getInt(8) : -1;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The records that are not durable yet, cut into groups. Its lock is never held during I/O. */
 final class GroupQueue {
-    private final Identity identity;
+    private final FolderIdentity identity;
     private final TailBuffer buffer;
     private final int groupBytes;
     private final byte[] zeros;

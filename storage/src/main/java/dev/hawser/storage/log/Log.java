@@ -52,7 +52,7 @@ public final class Log {
     }
 
     /** Adds a run's record, whose seal at the end may be stored as a {@link SharedEnd}. */
-    public Place appendRun(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
+    public Place appendBatch(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
         return queue.append(record, sealBytes, LogRecord.Kind.RUN, shard, incarnation, committed);
     }
 
@@ -144,7 +144,7 @@ public final class Log {
     }
 
     private void doChores() throws IOException {
-        files.anchor.advance(files.identity, queue.synced());
+        files.durableMark.advance(files.identity, queue.synced());
         state.checkSpace();
     }
 

@@ -16,29 +16,29 @@ import org.jspecify.annotations.Nullable;
 /** The files of one log: whose they are, and which holds an address. Finding them changes nothing on the disk. */
 public final class LogFiles {
     final Disk disk;
-    final Identity identity;
-    final Anchor anchor;
+    final FolderIdentity identity;
+    final DurableMark durableMark;
     private final Patches patches;
     private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final List<String> leftovers = new ArrayList<>();
 
-    private LogFiles(Disk disk, @Nullable Identity owner) throws IOException {
+    private LogFiles(Disk disk, @Nullable FolderIdentity owner) throws IOException {
         this.disk = disk;
         List<String> names = disk.list();
-        anchor = new Anchor(disk, names.contains(Anchor.FILE));
+        durableMark = new DurableMark(disk, names.contains(DurableMark.FILE));
         patches = new Patches(disk, names);
         for (String name : names) {
             Segment segment = Segment.named(disk, name);
             if (segment != null) {
-                keepNewestPacking(segment);
+                keepNewestCompaction(segment);
             } else if (name.endsWith(WholeFiles.UNFINISHED)) {
                 leftovers.add(name);
             }
         }
-        Identity found = anchor.identity();
+        FolderIdentity found = durableMark.identity();
         for (Iterator<Segment> rest = segments.values().iterator(); found == null && rest.hasNext();) {
-            Label label = Label.read(disk, rest.next().name(), 0);
-            found = label == null ? null : label.identity();
+            FileHeader fileHeader = FileHeader.read(disk, rest.next().name(), 0);
+            found = fileHeader == null ? null : fileHeader.identity();
         }
         if (found != null) {
             identity = found;
@@ -51,7 +51,7 @@ public final class LogFiles {
 
     /** The log of a node, which is empty if the folder is. Refuses anyone else's. */
     public static LogFiles of(Disk disk, Hash cluster, int node) throws IOException {
-        LogFiles files = new LogFiles(disk, new Identity(cluster, node, disk.secret()));
+        LogFiles files = new LogFiles(disk, new FolderIdentity(cluster, node, disk.secret()));
         files.identity.requireOwner(cluster, node, "the data folder " + disk);
         return files;
     }
@@ -61,10 +61,10 @@ public final class LogFiles {
         return new LogFiles(disk, null);
     }
 
-    private void keepNewestPacking(Segment segment) {
+    private void keepNewestCompaction(Segment segment) {
         Segment other = segments.put(segment.base(), segment);
         if (other != null) {
-            boolean newer = segment.packings() > other.packings();
+            boolean newer = segment.compactions() > other.compactions();
             segments.put(segment.base(), newer ? segment : other);
             leftovers.add((newer ? other : segment).name());
         }
@@ -83,7 +83,7 @@ public final class LogFiles {
         }
     }
 
-    public Identity identity() {
+    public FolderIdentity identity() {
         return identity;
     }
 
@@ -120,7 +120,7 @@ public final class LogFiles {
         List<Segment> inventory = new ArrayList<>();
         for (Segment segment : segments.headMap(end).values()) {
             long used = offset(segment, Math.min(end, nextBase(segment.base())));
-            inventory.add(segment.isPacked()
+            inventory.add(segment.isCompacted()
                     ? segment
                     : new Segment(segment.base(), 0, Math.min(used, segment.fileBytes())));
         }
@@ -131,12 +131,12 @@ public final class LogFiles {
     public boolean stillHolds(List<Segment> inventory) throws IOException {
         for (Segment then : inventory) {
             Segment now = segments.get(then.base());
-            if (now == null || now.packings() < then.packings()) {
+            if (now == null || now.compactions() < then.compactions()) {
                 return false;
             }
-            if (now.packings() == then.packings()
+            if (now.compactions() == then.compactions()
                     ? now.fileBytes() < then.fileBytes()
-                    : PackedTable.of(disk, now) == null) {
+                    : CompactedTable.of(disk, now) == null) {
                 return false;
             }
         }
@@ -145,12 +145,12 @@ public final class LogFiles {
 
     /** A segment's label, or null if it is damaged. Refuses a file from another folder. */
     @Nullable
-    Label label(Segment segment) throws IOException {
-        Label label = Label.read(disk, segment.name(), 0);
-        if (label != null) {
-            label.identity().requireOwner(identity.cluster(), identity.node(), segment.name() + " in " + disk);
+    FileHeader label(Segment segment) throws IOException {
+        FileHeader fileHeader = FileHeader.read(disk, segment.name(), 0);
+        if (fileHeader != null) {
+            fileHeader.identity().requireOwner(identity.cluster(), identity.node(), segment.name() + " in " + disk);
         }
-        return label;
+        return fileHeader;
     }
 
     /** Reads part of the record at an address, unchecked. Returns null if the files do not have it. */
@@ -170,8 +170,8 @@ public final class LogFiles {
 
     private byte @Nullable [] read(Segment segment, long address, int skip, int length) throws IOException {
         long offset = offset(segment, address);
-        if (segment.isPacked()) {
-            PackedTable table = PackedTable.of(disk, segment);
+        if (segment.isCompacted()) {
+            CompactedTable table = CompactedTable.of(disk, segment);
             offset = table == null ? -1 : table.find(address);
         }
         boolean inFile = offset >= 0 && offset + skip + length <= segment.fileBytes();

@@ -13,7 +13,7 @@ public final class LogScan {
      */
     public static long run(LogFiles files, long from, long knownDurable, ReadWindow window, LogVisitor visitor)
             throws IOException {
-        long durable = Math.max(knownDurable, files.anchor.durable());
+        long durable = Math.max(knownDurable, files.durableMark.durable());
         long position = from;
         for (Segment segment : files.segments()) {
             long nextBase = files.nextBase(segment.base());
@@ -25,7 +25,7 @@ public final class LogScan {
                 position = segment.base();
             }
             files.label(segment); // Refuses another node's file.
-            SegmentReader reader = nextBase == Long.MAX_VALUE && !segment.isPacked()
+            SegmentReader reader = nextBase == Long.MAX_VALUE && !segment.isCompacted()
                     ? PlainReader.ofLast(files, segment, position, durable, window)
                     : SegmentReader.open(files, segment, position, Long.MAX_VALUE, window);
             while (reader.advance(visitor)) {
@@ -33,7 +33,7 @@ public final class LogScan {
             }
         }
         // Without the anchor nobody can say that the last file is the last, so the end is taken to be lost.
-        boolean anchorLost = files.anchor.identity() == null && !files.segments().isEmpty();
+        boolean anchorLost = files.durableMark.identity() == null && !files.segments().isEmpty();
         long end = Math.max(durable, anchorLost ? position + files.disk.blockBytes() : position);
         if (position < end) {
             visitor.hole(position, end);

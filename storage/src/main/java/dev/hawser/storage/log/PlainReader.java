@@ -41,8 +41,9 @@ final class PlainReader implements SegmentReader {
     /** Reads the log's last segment, whose end has to be found. All before {@code durable} is known to be synced. */
     static PlainReader ofLast(LogFiles files, Segment segment, long from, long durable, ReadWindow window)
             throws IOException {
-        Label label = files.label(segment);
-        long declared = Math.max(label == null ? segment.fileBytes() : label.fileBytes(), 2L * files.disk.blockBytes());
+        FileHeader fileHeader = files.label(segment);
+        long declared = Math.max(fileHeader == null ? segment.fileBytes() : fileHeader.fileBytes(),
+                2L * files.disk.blockBytes());
         long end = Group.roundUp(segment.base() + declared - files.disk.blockBytes(), files.disk.blockBytes());
         PlainReader reader = new PlainReader(files, segment, from, end, window);
         reader.isLast = true;

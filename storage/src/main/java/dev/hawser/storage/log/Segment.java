@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of the log. It covers the addresses from its base to the next segment's.
  *
- * @param packings how many times its dead records have been taken out; with 0 it is a label and then the log's bytes
+ * @param compactions how many times its dead records have been taken out; with 0 it is a label and then the log's bytes
  */
-public record Segment(long base, int packings, long fileBytes) {
+public record Segment(long base, int compactions, long fileBytes) {
     private static final Pattern NAME = Pattern.compile("log-([0-7][0-9a-f]{15})\\.([0-9]{1,9})");
 
     public String name() {
-        return "log-" + HexFormat.of().toHexDigits(base) + "." + packings;
+        return "log-" + HexFormat.of().toHexDigits(base) + "." + compactions;
     }
 
-    boolean isPacked() {
-        return packings > 0;
+    boolean isCompacted() {
+        return compactions > 0;
     }
 
     /** Returns null for any other kind of file. */

@@ -77,14 +77,14 @@ final class SegmentWriter {
     /** Names a new segment in the anchor before anything in it is acknowledged, so that its loss would be seen. */
     void witness(Group synced) throws IOException {
         if (open != null && !open.witnessed) {
-            files.anchor.advance(files.identity, synced.end());
+            files.durableMark.advance(files.identity, synced.end());
             open.witnessed = true;
         }
     }
 
     private Open roll(Group first) throws IOException {
         if (files.segments().isEmpty()) {
-            files.anchor.advance(files.identity, 0);
+            files.durableMark.advance(files.identity, 0);
         }
         Segment previous = files.segmentAt(first.start() - 1);
         long fileBytes = Math.max(segmentBytes, disk.blockBytes() + first.end() - first.start());
@@ -92,14 +92,14 @@ final class SegmentWriter {
         String unfinished = segment.name() + WholeFiles.UNFINISHED;
         close();
         try (Disk.Output out = disk.open(unfinished, Disk.Access.DIRECT)) {
-            new Label(files.identity, fileBytes, 0, 0).writeTo(labelBlock.clear());
+            new FileHeader(files.identity, fileBytes, 0, 0).writeTo(labelBlock.clear());
             out.write(0, labelBlock);
             out.resize(fileBytes);
             out.sync();
         }
         disk.rename(unfinished, segment.name());
         disk.syncFolder();
-        if (previous != null && !previous.isPacked()) {
+        if (previous != null && !previous.isCompacted()) {
             trim(previous, files.offset(previous, first.start()));
         }
         files.put(segment);

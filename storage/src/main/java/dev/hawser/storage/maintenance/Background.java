@@ -4,12 +4,12 @@ import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.IndexPace;
 import dev.hawser.storage.catalog.Indexer;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.SerialTask;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.IndexDamagedException;
-import dev.hawser.storage.index.RunSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.Patches;
@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** All of a store's work besides writing the log, as one task that always takes the most urgent job next. */
 public final class Background {
-    public final Reclaimer reclaimer;
+    public final Compactor compactor;
     public final Scrubber scrubber;
     private final Disk disk;
     private final DiskState state;
@@ -33,7 +33,7 @@ public final class Background {
     private final BitSet waitingForSpace = new BitSet();
     private final SerialTask task;
     private final AtomicBoolean ticked = new AtomicBoolean();
-    private final AtomicBoolean snapshotMustGo = new AtomicBoolean();
+    private final AtomicBoolean manifestMustGo = new AtomicBoolean();
 
     public Background(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
             StoreHost host) {
@@ -43,9 +43,9 @@ public final class Background {
         patches = files.patches();
         this.log = log;
         pace = new IndexPace(log, indexer.index, settings);
-        reclaimer = new Reclaimer(disk, files, log, recovered, state, settings);
+        compactor = new Compactor(disk, files, log, recovered, state, settings);
         scrubber = new Scrubber(disk, files, log, recovered, settings);
-        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), reclaimer::step,
+        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), compactor::step,
                 scrubber::step);
         task = new SerialTask(host.background(), state, this::step);
     }
@@ -63,8 +63,8 @@ public final class Background {
         task.wake();
     }
 
-    public void onIndexed(RunSummary run) {
-        if (pace.earn(run.rows())) {
+    public void onIndexed(BatchSummary batch) {
+        if (pace.earn(batch.rows())) {
             task.wake();
         }
     }
@@ -75,7 +75,7 @@ public final class Background {
     }
 
     public void onSynced() {
-        if (indexer.awaitsSync() || reclaimer.isWaitingForSync()) {
+        if (indexer.awaitsSync() || compactor.isWaitingForSync()) {
             task.wake();
         }
     }
@@ -83,22 +83,22 @@ public final class Background {
     /** Fails the store, and deletes the snapshot so that the next start rebuilds the index. */
     public void onIndexDamaged(IndexDamagedException cause) {
         if (!state.hasFailed()) {
-            snapshotMustGo.set(true);
+            manifestMustGo.set(true);
             state.failUntilReopened(cause.getMessage() + " in " + disk + ", so the index must be rebuilt from the log");
             task.wake();
         }
     }
 
     private boolean step() throws IOException {
-        if (snapshotMustGo.getAndSet(false)) {
-            Snapshot.delete(disk);
+        if (manifestMustGo.getAndSet(false)) {
+            Manifest.delete(disk);
         }
         if (state.hasFailed()) {
             return false;
         }
         if (ticked.getAndSet(false)) {
             waitingForSpace.clear();
-            reclaimer.onTick();
+            compactor.onTick();
             scrubber.onTick();
         }
         for (int job = 0; job < jobs.size(); job++) {
@@ -126,13 +126,13 @@ public final class Background {
     /** After {@link #stop}. Work that a restart can do again is left undone. */
     public void close() throws IOException {
         try {
-            if (snapshotMustGo.get()) {
-                Snapshot.delete(disk);
+            if (manifestMustGo.get()) {
+                Manifest.delete(disk);
             }
             for (boolean more = !state.hasFailed(); more;) {
                 more = patches.saveOne();
             }
-            reclaimer.close();
+            compactor.close();
         } finally {
             indexer.close();
         }

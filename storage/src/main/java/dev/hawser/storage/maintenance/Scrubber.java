@@ -79,7 +79,8 @@ public final class Scrubber {
         Findings findings = new Findings();
         SegmentReader reader = SegmentReader.open(files, segment, position, synced, window);
         for (boolean more = true; more && findings.bytes < pieceBytes();) {
-            more = reader.advance(findings) && (segment.packings() > 0 || reader.position() - position < pieceBytes());
+            more = reader.advance(findings)
+                    && (segment.compactions() > 0 || reader.position() - position < pieceBytes());
         }
         allowedBytes -= pieceBytes();
         position = reader.position();

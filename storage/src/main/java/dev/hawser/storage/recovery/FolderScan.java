@@ -1,7 +1,7 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
@@ -36,7 +36,7 @@ public final class FolderScan {
     /** Receives each shard's runs in order from index 1. Shards are interleaved. */
     public interface Visitor {
         /** {@code committed} is false for runs after the last commit that the log records. */
-        void run(Run run, boolean committed);
+        void run(SealedBatch batch, boolean committed);
     }
 
     /**
@@ -80,7 +80,7 @@ public final class FolderScan {
         return List.copyOf(damage);
     }
 
-    /** After {@link #forEachRun}: each shard's first missing index that later runs follow, in the log's order. */
+    /** After {@link #forEachBatch}: each shard's first missing index that later runs follow, in the log's order. */
     public Map<Integer, Long> gaps() {
         Map<Integer, Long> first = new LinkedHashMap<>();
         gaps.values().forEach(gap -> first.putIfAbsent(gap.shard(), gap.index()));
@@ -93,24 +93,24 @@ public final class FolderScan {
     }
 
     /** The notes, up to the first that is damaged. */
-    public List<byte[]> notes() throws IOException {
-        List<byte[]> notes = new ArrayList<>();
-        for (int number = 0; number < outline.noteCount(); number++) {
-            notes.add(new WireReader(recordAt(outline.noteAddress(number)).body()).bytes());
+    public List<byte[]> directoryRecords() throws IOException {
+        List<byte[]> directoryRecords = new ArrayList<>();
+        for (int number = 0; number < outline.directoryRecordCount(); number++) {
+            directoryRecords.add(new WireReader(recordAt(outline.directoryRecordAddress(number)).body()).bytes());
         }
-        return notes;
+        return directoryRecords;
     }
 
     /** Leaves out dropped replicas, replaced runs, and runs that damage has cut off from the start of their shard. */
-    public void forEachRun(Visitor visitor) throws IOException {
-        forEachRun(1, visitor);
+    public void forEachBatch(Visitor visitor) throws IOException {
+        forEachBatch(1, visitor);
     }
 
     /**
      * Deals the shards into lanes that run side by side, so the visitor must be safe for different shards at once. If
      * it throws, this throws what it threw earliest in the log.
      */
-    public void forEachRun(int laneCount, Visitor visitor) throws IOException {
+    public void forEachBatch(int laneCount, Visitor visitor) throws IOException {
         ScanLanes lanes = new ScanLanes(Stream
                 .generate(() -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, visitor))
                 .limit(laneCount).toList());

@@ -2,20 +2,20 @@ package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
-import dev.hawser.protocol.quorum.Promise;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
-import dev.hawser.storage.catalog.RunCodec;
-import dev.hawser.storage.catalog.Snapshot;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.IndexDamagedException;
-import dev.hawser.storage.index.RunSummary;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
@@ -34,24 +34,24 @@ import java.util.TreeMap;
  *
  * @param end where the log goes on
  * @param holes damage that the log does not record yet; if there is any, every promise here is blank
- * @param needsSnapshot whether the next start would otherwise repeat costly work
+ * @param needsManifest whether the next start would otherwise repeat costly work
  */
 public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Integer, SavedReplica> replicas,
-        boolean needsSnapshot) {
+        boolean needsManifest) {
     public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings) throws IOException {
         files.settle();
-        Snapshot snapshot = Snapshot.load(disk, files.identity());
-        long knownDurable = snapshot == null ? 0 : snapshot.catalog().address();
-        if (snapshot != null && files.stillHolds(snapshot.segments())) {
+        Manifest manifest = Manifest.load(disk, files.identity());
+        long knownDurable = manifest == null ? 0 : manifest.catalog().address();
+        if (manifest != null && files.stillHolds(manifest.segments())) {
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
-                return new Attempt(disk, files, settings, indexer, snapshot).run(knownDurable);
+                return new Attempt(disk, files, settings, indexer, manifest).run(knownDurable);
             } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
         }
-        Snapshot.delete(disk);
-        Snapshot nothing = new Snapshot(Catalog.Image.empty(settings), List.of(), List.of());
+        Manifest.delete(disk);
+        Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of());
         try {
             return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing)
                     .run(knownDurable);
@@ -66,12 +66,12 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         private final LogFiles files;
         private final StoreSettings settings;
         private final Indexer indexer;
-        private final Snapshot from;
+        private final Manifest from;
         private final Catalog catalog;
         private final LogReader reader;
         private boolean filledMemtable;
 
-        Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Snapshot from) {
+        Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Manifest from) {
             this.disk = disk;
             this.files = files;
             this.settings = settings;
@@ -95,7 +95,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             if (damaged) {
                 catalog.lostData();
             }
-            dropDamagedNotes();
+            dropDamagedDirectoryRecords();
             Map<Integer, SavedReplica> replicas = new TreeMap<>();
             for (StoredReplica replica : catalog.replicas()) {
                 replicas.put(replica.shard, saved(replica.image()));
@@ -103,9 +103,9 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             return new Recovery(catalog, indexer, end, replay.holes, replicas, damaged || filledMemtable);
         }
 
-        private void index(StoredReplica replica, RunSummary run) {
-            if (!indexer.index.hasRoomFor(run)) {
-                indexer.freeze(run, null);
+        private void index(StoredReplica replica, BatchSummary batch) {
+            if (!indexer.index.hasRoomFor(batch)) {
+                indexer.freeze(batch, null);
                 filledMemtable = true;
                 try {
                     writeIndexFiles();
@@ -113,7 +113,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
                     throw new UncheckedIOException(e);
                 }
             }
-            indexer.index.add(replica.incarnation, run);
+            indexer.index.add(replica.incarnation, batch);
         }
 
         private void writeIndexFiles() throws IOException {
@@ -128,10 +128,10 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             }
         }
 
-        private void dropDamagedNotes() {
-            for (int number = 0; number < catalog.noteCount(); number++) {
-                if (reader.record(catalog.noteAddress(number)) == null) {
-                    catalog.dropNotesFrom(number);
+        private void dropDamagedDirectoryRecords() {
+            for (int number = 0; number < catalog.directoryRecordCount(); number++) {
+                if (reader.record(catalog.directoryRecordAddress(number)) == null) {
+                    catalog.dropDirectoryRecordsFrom(number);
                 }
             }
         }
@@ -142,24 +142,25 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             if (replica.controlAt() != StoredReplica.NOWHERE) {
                 controls.add(runAt(replica, replica.controlAt()).first());
             }
-            long lastRunAt = replica.committedAt();
+            long lastBatchAt = replica.committedAt();
             for (StoredReplica.Pending pending : replica.tail()) {
-                RunSummary run = pending.run();
-                tail.add(run.positions());
-                lastRunAt = run.address();
-                if (run.isControl()) {
-                    controls.add(runAt(replica, lastRunAt).first());
+                BatchSummary batch = pending.batch();
+                tail.add(batch.positions());
+                lastBatchAt = batch.address();
+                if (batch.isControl()) {
+                    controls.add(runAt(replica, lastBatchAt).first());
                 }
             }
-            Promise promise = replica.promiseAt() == StoredReplica.NOWHERE
-                    ? Promise.BLANK
-                    : Promise.read(new WireReader(recordAt(replica, replica.promiseAt()).body()));
-            return new SavedReplica(promise.withBlank(promise.blank() || replica.lostData()), replica.committed(), tail,
-                    controls, lastRunAt == StoredReplica.NOWHERE ? null : runAt(replica, lastRunAt).tip());
+            HardState hardState = replica.hardStateAt() == StoredReplica.NOWHERE
+                    ? HardState.BLANK
+                    : HardState.read(new WireReader(recordAt(replica, replica.hardStateAt()).body()));
+            return new SavedReplica(hardState.withBlank(hardState.blank() || replica.lostData()), replica.committed(),
+                    tail,
+                    controls, lastBatchAt == StoredReplica.NOWHERE ? null : runAt(replica, lastBatchAt).signedHead());
         }
 
-        private Run runAt(StoredReplica.Image replica, long address) {
-            return RunCodec.decode(catalog.cluster, recordAt(replica, address)).run();
+        private SealedBatch runAt(StoredReplica.Image replica, long address) {
+            return BatchCodec.decode(catalog.cluster, recordAt(replica, address)).batch();
         }
 
         private LogRecord recordAt(StoredReplica.Image replica, long address) {

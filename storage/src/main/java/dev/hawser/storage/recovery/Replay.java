@@ -2,11 +2,11 @@ package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
-import dev.hawser.storage.catalog.Census;
-import dev.hawser.storage.catalog.RunCodec;
+import dev.hawser.storage.catalog.GarbageEstimator;
 import dev.hawser.storage.catalog.StoredReplica;
-import dev.hawser.storage.index.RunSummary;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.log.LogVisitor;
@@ -18,9 +18,9 @@ final class Replay implements LogVisitor {
     /** The holes that no earlier start has dealt with. */
     final Holes holes = new Holes();
     private final Catalog catalog;
-    private final BiConsumer<StoredReplica, RunSummary> onCommit;
+    private final BiConsumer<StoredReplica, BatchSummary> onCommit;
 
-    Replay(Catalog catalog, BiConsumer<StoredReplica, RunSummary> onCommit) {
+    Replay(Catalog catalog, BiConsumer<StoredReplica, BatchSummary> onCommit) {
         this.catalog = catalog;
         this.onCommit = onCommit;
     }
@@ -28,11 +28,11 @@ final class Replay implements LogVisitor {
     @Override
     public void record(LogRecord record) {
         switch (record.kind()) {
-            case RUN -> run(record, RunCodec.decode(catalog.cluster, record));
-            case PROMISE -> replica(record).promised(record.address());
+            case RUN -> run(record, BatchCodec.decode(catalog.cluster, record));
+            case PROMISE -> replica(record).savedHardState(record.address());
             case COMMIT -> commit(record);
             case DROP -> catalog.drop(replica(record).shard);
-            case NOTE -> catalog.putNote(record.number(), record.address());
+            case NOTE -> catalog.putDirectoryRecord(record.number(), record.address());
             case LOSS -> {
                 holes.forgive(record);
                 catalog.lostData();
@@ -40,16 +40,16 @@ final class Replay implements LogVisitor {
         }
     }
 
-    void run(LogRecord record, RunCodec.Decoded decoded) {
+    void run(LogRecord record, BatchCodec.Decoded decoded) {
         StoredReplica replica = replica(record);
         long end = record.address() + record.storedBytes();
-        if (replica.canTake(decoded.run().first())) {
+        if (replica.canTake(decoded.batch().first())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
-            catalog.add(replica, RunSummary.of(decoded.run(), new Log.Place(record.address(), record.storedBytes()),
+            catalog.add(replica, BatchSummary.of(decoded.batch(), new Log.Place(record.address(), record.storedBytes()),
                     decoded.offsets()), end);
         } else {
-            catalog.census.claim(end, Census.REPLACED);
+            catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.hawser.storage.recovery;
 
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
-import dev.hawser.storage.catalog.RunCodec;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
@@ -33,7 +33,7 @@ final class ScanLane {
     private final Map<Integer, Long> ends = new HashMap<>();
     private final Set<Integer> shardsWithGaps = new HashSet<>();
     /** The newest runs, so that most need not be read and hashed again when their commit comes. */
-    private final LinkedHashMap<Long, Run> held = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, SealedBatch> held = new LinkedHashMap<>();
     private long heldBytes;
     private long address;
 
@@ -44,7 +44,7 @@ final class ScanLane {
         this.mostHeldBytes = mostHeldBytes;
         this.gaps = gaps;
         this.visitor = visitor;
-        replay = new Replay(catalog, (_, run) -> visitor.run(take(run.address()), true));
+        replay = new Replay(catalog, (_, batch) -> visitor.run(take(batch.address()), true));
     }
 
     Optional<Failure> attempt(Consumer<ScanLane> step) {
@@ -60,25 +60,25 @@ final class ScanLane {
         for (LogRecord record : records) {
             address = record.address();
             if (record.kind() == LogRecord.Kind.RUN) {
-                replayRun(record);
+                replayBatch(record);
             } else {
                 replay.record(record);
             }
         }
     }
 
-    private void replayRun(LogRecord record) {
-        RunCodec.Decoded decoded = RunCodec.decode(catalog.cluster, record);
-        Run run = decoded.run();
+    private void replayBatch(LogRecord record) {
+        BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
+        SealedBatch batch = decoded.batch();
         long next = ends.getOrDefault(record.shard(), 0L) + 1;
-        if (run.first().index() <= next) {
-            ends.put(record.shard(), run.last().index());
+        if (batch.first().index() <= next) {
+            ends.put(record.shard(), batch.last().index());
         } else if (shardsWithGaps.add(record.shard())) {
             gaps.put(address, new Gap(record.shard(), next));
         }
         replay.run(record, decoded);
-        held.put(address, run);
-        heldBytes += run.weight();
+        held.put(address, batch);
+        heldBytes += batch.weight();
         while (heldBytes > mostHeldBytes) {
             heldBytes -= held.pollFirstEntry().getValue().weight();
         }
@@ -88,22 +88,22 @@ final class ScanLane {
     void finish() {
         for (StoredReplica replica : catalog.replicas()) {
             for (StoredReplica.Pending pending : replica.image().tail()) {
-                address = pending.run().address();
+                address = pending.batch().address();
                 visitor.run(take(address), false);
             }
         }
     }
 
-    private Run take(long runAt) {
-        Run run = held.remove(runAt);
-        if (run != null) {
-            heldBytes -= run.weight();
-            return run;
+    private SealedBatch take(long batchAt) {
+        SealedBatch batch = held.remove(batchAt);
+        if (batch != null) {
+            heldBytes -= batch.weight();
+            return batch;
         }
-        LogRecord record = reader.record(runAt);
+        LogRecord record = reader.record(batchAt);
         if (record == null) {
             throw new UncheckedIOException(new IOException("the folder changed while it was being read"));
         }
-        return RunCodec.decode(catalog.cluster, record).run();
+        return BatchCodec.decode(catalog.cluster, record).batch();
     }
 }

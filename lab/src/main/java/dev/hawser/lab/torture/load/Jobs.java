@@ -163,7 +163,7 @@ final class Jobs {
             problem = e.getMessage();
         }
         caller.recorder.add(new Line.Receipt(call, account.stream, Seen.of(new StoredEvent(receipt.tenant(),
-                receipt.stream(), receipt.version(), receipt.claim().position().index(), 0, receipt.event()),
+                receipt.stream(), receipt.version(), receipt.body().position().index(), 0, receipt.event()),
                 account.stream), problem));
         return null;
     }

@@ -3,12 +3,12 @@ package dev.hawser.lab.torture.rig;
 import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Recorder;
-import dev.hawser.protocol.crypto.Enrolment;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Control;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.recovery.FolderScan;
 import java.io.IOException;
@@ -45,31 +45,32 @@ final class Chains {
     void read(LocalNode node) throws IOException {
         try (FileDisk disk = FileDisk.openForReading(node.data())) {
             FolderScan scan = FolderScan.of(disk);
-            scan.forEachRun((run, committed) -> {
+            scan.forEachBatch((batch, committed) -> {
                 if (committed) {
-                    extend(node.id(), run, byShard.computeIfAbsent(run.shard(), _ -> new TreeMap<>())
-                            .computeIfAbsent(node.id(), _ -> new Chain(Position.origin(scan.cluster(), run.shard()))));
+                    extend(node.id(), batch, byShard.computeIfAbsent(batch.shard(), _ -> new TreeMap<>())
+                            .computeIfAbsent(node.id(),
+                                    _ -> new Chain(Position.origin(scan.cluster(), batch.shard()))));
                 }
             });
         }
     }
 
-    private void extend(int node, Run run, Chain chain) {
-        Enrolment key = run.seal().signer();
+    private void extend(int node, SealedBatch batch, Chain chain) {
+        KeyCertificate key = batch.seal().signer();
         long floor = chain.keyFloors.getOrDefault(key.node(), 0L);
         if (key.rank() < floor) {
-            recorder.add(new Line.LateSeal(node, run.shard(), run.last().index(), key.node(), key.rank(), floor));
+            recorder.add(new Line.LateSeal(node, batch.shard(), batch.last().index(), key.node(), key.rank(), floor));
         }
-        for (Entry entry : run.entries()) {
+        for (Entry entry : batch.entries()) {
             if (!entry.follows(chain.tip)) {
                 // Two hashes for the one place: the entry before, and what this entry takes that to be.
-                recorder.add(new Line.Chain(node, run.shard(), chain.tip.index(), chain.tip.hash().toString()));
-                recorder.add(new Line.Chain(node, run.shard(), chain.tip.index(), "not before " + entry.position()));
+                recorder.add(new Line.Chain(node, batch.shard(), chain.tip.index(), chain.tip.hash().toString()));
+                recorder.add(new Line.Chain(node, batch.shard(), chain.tip.index(), "not before " + entry.position()));
             }
             chain.tip = entry.position();
             chain.hashes.add(entry.hash());
-            if (entry.body() instanceof Control control) {
-                control.roster().members()
+            if (entry.body() instanceof ControlEntry controlEntry) {
+                controlEntry.configuration().members()
                         .forEach(member -> chain.keyFloors.merge(member.node(), member.keyFloor(), Math::max));
             }
         }

@@ -48,7 +48,7 @@ public final class Health {
     private static boolean isWhole(ShardStatus shard) {
         return shard.serving() && !shard.placement().moving() && shard.placement().current().stream().allMatch(node -> {
             ReplicaStatus replica = shard.replicas().get(node);
-            return replica != null && replica.sure();
+            return replica != null && replica.isRecovered();
         });
     }
 
@@ -56,9 +56,9 @@ public final class Health {
         return "shard " + shard.id() + " on " + shard.placement().current() + ", ordered to "
                 + shard.placement().target() + ":" + shard.replicas().entrySet().stream()
                         .map(each -> " node %d %s (leader %d, term %d, commit %d of %d, generation %d)".formatted(
-                                each.getKey(), each.getValue().standing(), each.getValue().leader(),
+                                each.getKey(), each.getValue().recoveryStatus(), each.getValue().leader(),
                                 each.getValue().term(), each.getValue().commit(), each.getValue().last(),
-                                each.getValue().roster().generation()))
+                                each.getValue().configuration().generation()))
                         .collect(Collectors.joining(";"));
     }
 }

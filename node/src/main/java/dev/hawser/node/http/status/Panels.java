@@ -89,7 +89,7 @@ final class Panels {
             ReplicaStatus replica = shard.replicas().get(node);
             left += Math.max(0, shard.commit() - (replica == null ? 0 : replica.last()));
         }
-        String step = shard.roster().joint()
+        String step = shard.configuration().joint()
                 ? "handing over"
                 : shard.members().equals(to) ? "settling" : joining.isEmpty() ? "ordered" : "copying";
         return row(shard.id() == Shards.DIRECTORY ? "directory" : String.valueOf(shard.id()), Names.arguments(leaving),

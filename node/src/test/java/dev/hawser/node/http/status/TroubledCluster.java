@@ -12,8 +12,8 @@ import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.quorum.Roster;
-import dev.hawser.protocol.quorum.Standing;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,8 +69,9 @@ final class TroubledCluster {
             List<Integer> members = topology.placement(shard).current();
             int leader = members.stream().filter(member -> !isDown(member)).findFirst().orElseThrow();
             long commit = !members.contains(node) ? 1000L * shard : behind ? 500_000L - 100L * node : 500_000;
-            return new ReplicaStatus(shard, leader, 3, behind ? Standing.UNSURE : Standing.SURE, leader == node,
-                    Roster.founding(members), commit, commit);
+            return new ReplicaStatus(shard, leader, 3, behind ? RecoveryStatus.UNVERIFIED : RecoveryStatus.RECOVERED,
+                    leader == node,
+                    Configuration.founding(members), commit, commit);
         }).toList();
         Map<String, Long> reasons = node % 40 == 0 ? Map.of("bad_signature", 1000L * node, "stale_term", 3L) : Map.of();
         return new NodeStatus(node, 1, KeyRank.of(0, node > 420 ? 1 : 2), 1234, node, 0, 0, false,

@@ -1,0 +1,39 @@
+package dev.hawser.admin.pki;
+
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.transport.Der;
+import dev.hawser.wire.MalformedException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks a list of authorities that one node has given, before anything is made to trust their certificates. */
+public final class AuthorityChain {
+    private AuthorityChain() {}
+
+    /** Whether the list starts with the genesis's authority, each certifies the next, and {@code held} is among them. */
+    public static boolean holds(Genesis genesis, List<AuthorityKey> authorities, Authority held) {
+        if (authorities.size() <= held.epoch()
+                || !Arrays.equals(authorities.getFirst().certificate(), genesis.authority().certificate())
+                || !Arrays.equals(authorities.get(held.epoch()).certificate(), Der.bytes(held.ca()))) {
+            return false;
+        }
+        return IntStream.range(1, authorities.size())
+                .allMatch(epoch -> certifies(authorities.get(epoch - 1), authorities.get(epoch)));
+    }
+
+    private static boolean certifies(AuthorityKey earlier, AuthorityKey later) {
+        try {
+            X509Certificate cross = Der.certificate(later.crossCertificate());
+            cross.verify(Der.certificate(earlier.certificate()).getPublicKey());
+            // An authority also signs each node's certificate, but not as one that may issue.
+            return cross.getBasicConstraints() >= 0
+                    && cross.getPublicKey().equals(Der.certificate(later.certificate()).getPublicKey());
+        } catch (GeneralSecurityException | MalformedException forged) {
+            return false;
+        }
+    }
+}

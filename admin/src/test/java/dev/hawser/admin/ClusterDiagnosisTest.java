@@ -1,0 +1,176 @@
+package dev.hawser.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.wire.WireReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ClusterDiagnosisTest {
+    private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
+    private final Set<Integer> down = new HashSet<>();
+    private final Set<Integer> full = new HashSet<>();
+    /** Running, and out of the reach of clients. */
+    private final Set<Integer> blocked = new HashSet<>();
+    private long term = 1;
+    private Topology topology = topology(5, 8);
+
+    private static Topology topology(int nodes, int shards) {
+        List<NodeSpec> specs = IntStream.rangeClosed(1, nodes)
+                .mapToObj(id -> new NodeSpec(id, "z" + id % 5, "n:1", "n:2", "n:3")).toList();
+        return Genesis.create(specs, shards, AuthorityKey.first(new VerifyingKey(Hash.ZERO), new byte[0]), Id128.ZERO)
+                .topology();
+    }
+
+    /** Each shard is led by its first sure member, if a majority is sure. */
+    private ClusterStatus status() {
+        Predicate<Integer> isRecovered = node -> !down.contains(node) && !recoveryStatuses.containsKey(node);
+        Map<Integer, NodeStatus> reports = new HashMap<>();
+        for (NodeSpec node : topology.active()) {
+            List<ReplicaStatus> replicas = topology.hostedShards(node.id()).stream().map(shard -> {
+                List<Integer> voters = topology.placement(shard).current();
+                List<Integer> able = voters.stream().filter(isRecovered).toList();
+                int leader = able.size() > voters.size() / 2 ? able.getFirst() : 0;
+                return new ReplicaStatus(shard, leader, term,
+                        recoveryStatuses.getOrDefault(node.id(), RecoveryStatus.RECOVERED),
+                        leader == node.id() && (shard == Shards.DIRECTORY || full.size() < 3),
+                        Configuration.founding(voters),
+                        1, 1);
+            }).toList();
+            NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
+                    List.copyOf(down),
+                    Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas);
+            reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
+        }
+        reports.keySet().removeAll(down);
+        reports.keySet().removeAll(blocked);
+        return new ClusterStatus(new DirectoryView(0, 0, topology), reports,
+                Stream.concat(down.stream(), blocked.stream())
+                        .collect(Collectors.toMap(node -> node, _ -> "connection refused")));
+    }
+
+    private void restart(RecoveryStatus recoveryStatus, Integer... nodes) {
+        Stream.of(nodes).forEach(node -> recoveryStatuses.put(node, recoveryStatus));
+    }
+
+    @Test
+    void aHealthyClusterHasNoFindings() {
+        assertEquals(List.of(), status().findings());
+        assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void aLeaderThatChangedBetweenTwoReportsIsNoOutage() {
+        int heir = topology.placement(0).current().get(1);
+        NodeStatus beforeItLed = status().reports().get(heir);
+        term++;
+        restart(RecoveryStatus.UNVERIFIED, topology.placement(0).current().getFirst());
+        ClusterStatus after = status();
+        Map<Integer, NodeStatus> mixed = new HashMap<>(after.reports());
+        mixed.put(heir, beforeItLed);
+        ClusterStatus first = new ClusterStatus(after.directory(), mixed, Map.of());
+
+        assertFalse(first.shard(0).serving());
+        assertTrue(first.nodesOfLeaderlessShards().contains(heir));
+        assertFalse(first.withSecondLook(mixed).shard(0).serving());
+        assertEquals(after.findings(), first.withSecondLook(after.reports()).findings());
+    }
+
+    @Test
+    void oneReplicaCannotReportThatItsShardHasRetiredAKey() {
+        long floor = KeyRank.of(0, 2);
+        topology = new Topology(topology.replicas(), topology.setsPerNode(),
+                topology.nodes().stream().map(node -> new NodeEntry(node.spec(), node.state(), 0, floor, null))
+                        .toList(),
+                topology.authorities(), 0, topology.placements());
+        ClusterStatus status = status();
+        Configuration real = status.shard(0).configuration();
+        ReplicaStatus claim = new ReplicaStatus(0, 1, term, RecoveryStatus.RECOVERED, false, real.withMembers(
+                real.members().stream().map(member -> new Configuration.Member(member.node(), 0, floor)).toList()), 9,
+                9);
+
+        status.shard(0).replicas().put(2, claim);
+        assertTrue(status.shardsHonouringOldKeys(_ -> true).contains(0));
+        status.shard(0).replicas().put(3, claim);
+        assertFalse(status.shardsHonouringOldKeys(_ -> true).contains(0));
+    }
+
+    @Test
+    void aMinorityDownIsAWarningAndMakesTheRestIndispensable() {
+        down.addAll(List.of(4, 5));
+        assertEquals(List.of(Finding.Level.WARNING), status().findings().stream().map(Finding::level).toList());
+        assertEquals("the directory and shards 0-7", Names.shards(status().shardsNeeding(Set.of(3))));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(4)));
+    }
+
+    @Test
+    void aRestartWithOneMemberAwayNamesItAndTheCommand() {
+        restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4);
+        down.add(5);
+        assertEquals(new Finding(Finding.Level.DOWN,
+                "No writes to the directory and shards 0-7: no answer from node 5; nodes 1-4 restarted and unsure.",
+                "Start node 5. Failing that, and if no disk of nodes 1-4 was restored from a copy, run"
+                        + " `hawser node vouch 1 2 3 4`."),
+                status().findings().getFirst());
+    }
+
+    @Test
+    void aLeaderThatOnlyItsPeersHearTakesNoWrites() {
+        int leader = topology.placement(0).current().getFirst();
+        blocked.add(leader);
+        assertFalse(status().shard(0).serving());
+        List<Finding> findings = status().findings();
+        assertEquals(List.of(Finding.Level.DOWN, Finding.Level.WARNING),
+                findings.stream().map(Finding::level).toList());
+        assertTrue(findings.getFirst().what().endsWith("led by node " + leader + ", which does not answer clients."));
+        assertTrue(findings.getLast().advice().contains("listen-client"), findings.toString());
+    }
+
+    @Test
+    void fullDisksAreNamedAsTheCause() {
+        full.addAll(List.of(1, 2, 3));
+        assertEquals(List.of(new Finding(Finding.Level.DOWN, "No writes to shards 0-7: the disk is full on nodes 1-3.",
+                "Make room there, and writes resume by themselves.")), status().findings());
+    }
+
+    @Test
+    void lossIsOfferedOnlyWhenNothingElseWillDo() {
+        restart(RecoveryStatus.EMPTY, 1, 2);
+        restart(RecoveryStatus.UNVERIFIED, 3, 4, 5);
+        assertFalse(status().findings().toString().contains("--accept-loss"));
+        restart(RecoveryStatus.EMPTY, 3);
+        assertTrue(status().findings().getFirst().advice().endsWith("`hawser node vouch --accept-loss 1 2 3`."));
+    }
+
+    @Test
+    void halfOfSixHundredNodesDownStillFitsAScreen() {
+        topology = topology(600, 4096);
+        new SplittableRandom(1).ints(400, 1, 601).forEach(down::add);
+        List<Finding> findings = status().findings();
+        assertEquals(7, findings.size());
+        findings.forEach(finding -> assertTrue(finding.what().length() < 200, finding.what()));
+    }
+}

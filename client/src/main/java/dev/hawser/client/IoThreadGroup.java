@@ -1,0 +1,117 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.ProofException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A client's threads, behind the door that checks requests and bounds their memory. */
+final class IoThreadGroup {
+    private static final System.Logger LOG = System.getLogger(IoThreadGroup.class.getName());
+    /** A callback that never returns must not keep an application from ending. */
+    private static final int CLOSE_SECONDS = 10;
+
+    private final Shared shared;
+    private final @Nullable LocalProofs local;
+    private final List<IoThread> ioThreads;
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final Reply.Failure full;
+
+    IoThreadGroup(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
+        this.shared = shared;
+        local = localProof == null ? null : new LocalProofs(shared, localProof);
+        ioThreads = Stream.generate(() -> new IoThread(shared, threads.get())).limit(shared.options().threads())
+                .toList();
+        full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
+                + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
+    }
+
+    String cluster() {
+        return shared.cluster();
+    }
+
+    /** Null until a node has proved one. */
+    @Nullable
+    ClusterMap provenMap() {
+        ProvenRoutes proven = shared.proven().get();
+        return proven == null ? null : proven.map;
+    }
+
+    void send(Request request, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
+        Reply.Failure refusal = Checks.refusal(request);
+        if (refusal != null) {
+            onReply.accept(refusal);
+            return;
+        }
+        try {
+            if (local != null) {
+                local.catchUp();
+            }
+        } catch (ProofException e) {
+            onReply.accept(
+                    Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node cannot prove its routes: " + e.getMessage()));
+            return;
+        }
+        int bytes = Checks.bytes(request);
+        if (shared.heldBytes().addAndGet(bytes) > shared.options().memoryBytes()) {
+            shared.heldBytes().addAndGet(-bytes);
+            onReply.accept(full);
+            return;
+        }
+        IoThread ioThread = ioThreadFor(request);
+        ioThread.submit(
+                new PendingCall(request, pinned, bytes, needsLease(request), ioThread.now(), timeoutNanos, onReply));
+    }
+
+    /** A node that has only a retired key can get no lease, and is given a new key by named operations alone. */
+    private boolean needsLease(Request request) {
+        return !(request instanceof Request.Call call
+                && (call.isForRecovery() || (shared.options().retiredKeysAccepted() && call.isForEnrolling())));
+    }
+
+    /** A stream keeps to one lane, so that its appends leave in the order in which they were made. */
+    private IoThread ioThreadFor(Request request) {
+        int hash = 0;
+        if (request instanceof Request.Append append) {
+            hash = 961 * append.tenant().hashCode() + append.stream().hashCode();
+        } else if (request instanceof Request.Read read) {
+            hash = 961 * read.tenant().hashCode() + read.stream().hashCode();
+        } else if (request instanceof Request.Feed feed) {
+            hash = feed.shard();
+        }
+        return ioThreads.get(((hash * 0x9E3779B9) >>> 16) % ioThreads.size());
+    }
+
+    boolean onIoThread() {
+        return ioThreads.stream().anyMatch(ioThread -> ioThread.io.isOwnThread());
+    }
+
+    void close() {
+        if (!closed.compareAndSet(false, true)) {
+            return;
+        }
+        CompletableFuture<?> ended = CompletableFuture.allOf(ioThreads.stream()
+                .map(ioThread -> ioThread.close().thenCompose(done -> ioThread.io.shutDown()))
+                .toArray(CompletableFuture<?>[]::new));
+        try {
+            if (!onIoThread()) {
+                ended.get(CLOSE_SECONDS, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.log(System.Logger.Level.WARNING, "the client's threads have not ended; a callback may be blocking", e);
+        }
+    }
+}

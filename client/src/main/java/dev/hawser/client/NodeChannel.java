@@ -1,0 +1,295 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.NodeConnection;
+import dev.hawser.transport.Refusal;
+import io.netty.util.collection.LongObjectHashMap;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's connection to one node, opened when first needed. It judges the node's health for every shard at once: a
+ * node that refuses, hangs up or leaves pings unanswered is avoided until it is heard from again.
+ */
+final class NodeChannel implements NodeConnection.Listener {
+    /** Told what became of calls. */
+    interface Observer {
+        /** Whether the node may be sent the call. If not, the observer has taken the call back. */
+        boolean maySend(NodeChannel channel, Identity node, PendingCall call);
+
+        void replied(NodeChannel channel, Identity node, PendingCall call, Reply reply);
+
+        /** The call was sent, and no answer will come. */
+        void lost(NodeChannel channel, PendingCall call);
+
+        /** The call was sent, and the node has gone quiet. An answer may still come. */
+        void overdue(NodeChannel channel, PendingCall call);
+
+        /** The call was not sent, and needs a new route. */
+        void unsent(NodeChannel channel, PendingCall call);
+    }
+
+    interface Dialler {
+        CompletableFuture<Io.Connection> dial(NodeChannel channel);
+    }
+
+    static final int GIVE_UP_MILLIS = 5000;
+    private static final int PING_MILLIS = 100;
+    private static final int SILENT_MILLIS = 350;
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
+    private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int CONGESTED_BYTES = 8 << 20;
+
+    final String address;
+    private final Dialler dialler;
+    private final Passes passes;
+    private final Observer observer;
+    private final Io io;
+    private final List<PendingCall> awaitingConnection = new ArrayList<>();
+    private LongObjectHashMap<PendingCall> unanswered = new LongObjectHashMap<>();
+    private int node;
+    private @Nullable CompletableFuture<Io.Connection> dialling;
+    private Io.@Nullable Connection connection;
+    /** What is wrong with the node, or null if it is thought healthy. */
+    private @Nullable String trouble;
+    private boolean everFailed;
+    private long failedAt;
+    private long redialAt;
+    private long heardAt;
+    private int quietMillis;
+    private int unansweredReads;
+    /** The id of the last read that was overdue here, until the node answers it; otherwise 0. */
+    private long overdueRead;
+    private long overdueAt;
+
+    /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
+    NodeChannel(int node, String address, Dialler dialler, Passes passes, Observer observer, Io io) {
+        this.node = node;
+        this.address = address;
+        this.dialler = dialler;
+        this.passes = passes;
+        this.observer = observer;
+        this.io = io;
+        redialAt = io.nanos();
+    }
+
+    int node() {
+        return node;
+    }
+
+    boolean isOpen() {
+        return connection != null && trouble == null;
+    }
+
+    boolean inTrouble() {
+        return trouble != null;
+    }
+
+    /** Whether calls should go here. Asking about a failed node is what makes the link probe it again. */
+    boolean usable() {
+        if (trouble != null && connection != null) {
+            heard(connection);
+        } else if (trouble != null && io.nanos() - redialAt >= 0) {
+            dial();
+        }
+        return trouble == null;
+    }
+
+    /** Whether the node is taking bytes too slowly for more to be queued. */
+    boolean congested() {
+        return connection != null && connection.unsentBytes() > CONGESTED_BYTES;
+    }
+
+    /** Whether an attempt to connect has failed since {@code time}, with none succeeding after it. */
+    boolean failedSince(long time) {
+        return connection == null && everFailed && failedAt - time >= 0;
+    }
+
+    Reply.Failure setback() {
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, this + " " + (trouble == null ? "is slow to answer" : trouble));
+    }
+
+    void send(PendingCall call) {
+        Io.Connection open = connection;
+        if (open == null || !open.isOpen()) {
+            awaitingConnection.add(call);
+            if (open == null) {
+                dial();
+            }
+            return;
+        }
+        if (!observer.maySend(this, open.node(), call)) {
+            return;
+        }
+        call.active = this;
+        call.lastNode = node;
+        call.sentAt = io.nanos();
+        if (!call.resume(this)) {
+            call.attempts++;
+            unanswered.put(call.id, call);
+            unansweredReads += call.request instanceof Request.Read ? 1 : 0;
+            open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
+        }
+    }
+
+    void forget(PendingCall call) {
+        take(call.id);
+    }
+
+    private @Nullable PendingCall take(long id) {
+        PendingCall call = unanswered.remove(id);
+        unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
+        return call;
+    }
+
+    /** Once another node has answered the read, this one would look idle again, however far behind it is. */
+    void readWasOverdue(PendingCall call) {
+        overdueRead = call.id;
+        overdueAt = io.nanos();
+    }
+
+    /** How poor a choice the node is for a read; 0 is best. */
+    int readBacklog() {
+        return overdueRead != 0 && io.nanos() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
+    }
+
+    /** Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the node. */
+    void tick(int millis) {
+        Io.Connection open = connection;
+        if (open == null ? dialling == null : (heard(open) || (unanswered.isEmpty() && trouble == null))) {
+            quietMillis = 0;
+            return;
+        }
+        quietMillis += millis;
+        if (open != null && quietMillis % PING_MILLIS < millis) {
+            open.ping();
+        }
+        if (quietMillis >= GIVE_UP_MILLIS) {
+            close("has not answered for " + GIVE_UP_MILLIS + " ms");
+        } else if (quietMillis >= SILENT_MILLIS && trouble == null) {
+            trouble = "is not answering";
+            rerouteAwaiting();
+            List.copyOf(unanswered.values()).forEach(call -> observer.overdue(this, call));
+        }
+    }
+
+    void closeIfBelow(long keyFloor) {
+        if (connection != null && connection.node().rank() < keyFloor) {
+            close("shows a retired key");
+        }
+    }
+
+    void close(String why) {
+        trouble = why;
+        if (connection != null) {
+            connection.close();
+        } else if (dialling != null) {
+            dialling.completeExceptionally(new IOException("it " + why));
+        }
+    }
+
+    @Override
+    public void replied(long id, Reply reply) {
+        if (id == overdueRead) {
+            overdueRead = 0;
+        }
+        PendingCall call = take(id);
+        if (call != null) {
+            observer.replied(this, Objects.requireNonNull(connection).node(), call, reply);
+        }
+    }
+
+    @Override
+    public void closed(@Nullable Throwable cause) {
+        connection = null;
+        if (trouble == null) {
+            trouble = cause == null ? "closed the connection" : "lost its connection: " + describe(cause);
+        }
+        List<PendingCall> calls = List.copyOf(unanswered.values());
+        unansweredReads = 0;
+        unanswered = new LongObjectHashMap<>();
+        calls.forEach(call -> observer.lost(this, call));
+        rerouteAwaiting();
+    }
+
+    private boolean heard(Io.Connection open) {
+        if (open.heardNanos() == heardAt || !open.isOpen()) {
+            return false;
+        }
+        heardAt = open.heardNanos();
+        quietMillis = 0;
+        trouble = null;
+        return true;
+    }
+
+    private void dial() {
+        if (dialling == null) {
+            quietMillis = 0;
+            dialling = dialler.dial(this);
+            dialling.whenComplete((opened, failure) -> {
+                // Success comes on the loop, before anything is read. Failure can come on any thread, or at once.
+                if (failure == null) {
+                    opened(opened);
+                } else {
+                    io.execute(() -> failed(failure));
+                }
+            });
+        }
+    }
+
+    private void opened(Io.Connection opened) {
+        dialling = null;
+        connection = opened;
+        node = opened.node().node();
+        trouble = null;
+        quietMillis = 0;
+        redialAt = io.nanos() + REDIAL_NANOS;
+        List<PendingCall> calls = takeAwaiting();
+        calls.stream().filter(call -> !call.done).forEach(this::send);
+    }
+
+    private void failed(Throwable failure) {
+        dialling = null;
+        trouble = "cannot be reached: " + describe(failure);
+        everFailed = true;
+        failedAt = io.nanos();
+        redialAt = failedAt + (Refusal.of(failure) == null ? REDIAL_NANOS : REDIAL_REFUSED_NANOS);
+        rerouteAwaiting();
+    }
+
+    private void rerouteAwaiting() {
+        takeAwaiting().forEach(call -> observer.unsent(this, call));
+    }
+
+    private List<PendingCall> takeAwaiting() {
+        List<PendingCall> calls = List.copyOf(awaitingConnection);
+        awaitingConnection.clear();
+        return calls;
+    }
+
+    private static String describe(Throwable failure) {
+        if (failure instanceof ClosedChannelException) {
+            return "it closed the connection";
+        }
+        // Netty wraps the system's words in the call's name, its error number and the address again.
+        return failure.getMessage() == null
+                ? failure.getClass().getSimpleName()
+                : failure.getMessage().replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ([^:]+).*", "$1");
+    }
+
+    @Override
+    public String toString() {
+        return node == 0 ? "the node at " + address : "node " + node + " at " + address;
+    }
+}

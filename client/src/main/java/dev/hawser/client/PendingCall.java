@@ -1,0 +1,185 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.trust.DirectoryHead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to an answer, over however many attempts. Once submitted, only its lane touches it. */
+final class PendingCall {
+    static final int NO_SHARD = Integer.MIN_VALUE;
+
+    final Request request;
+    /** The only node that may answer, or 0. */
+    final int pinned;
+    /** What this call takes from the client's memory budget. */
+    final int bytes;
+    /** False for the client's own questions about trust, and for the calls by which an operator mends a cluster. */
+    final boolean needsLease;
+    final long startedAt;
+    final long deadline;
+    final Consumer<Reply> onReply;
+
+    /** The same on every link, since a call is never unanswered twice on one. */
+    long id;
+    int shard = NO_SHARD;
+    /** The node to try next, or 0. */
+    int hint;
+    int lastNode;
+    int attempts;
+    /** Hints followed since the last pause. */
+    int hops;
+    /** How often it has waited in vain for a lease. */
+    int leaseTries;
+    /** For a lookup, the nodes that have refused it. */
+    List<Integer> refusedBy = List.of();
+    /** For a lookup, the head under which it asks for a proof. */
+    @Nullable
+    DirectoryHead head;
+    /** Whether it is for one link only, and ends with that link's first setback. */
+    boolean probe;
+    /** What goes on the wire. */
+    Request outgoing;
+    long sentAt;
+    long wakeAt;
+    boolean done;
+    /** The link whose answer the call is waiting for. */
+    @Nullable
+    NodeChannel active;
+    /** The lookup that the call is waiting for. */
+    @Nullable
+    PendingCall lookup;
+    /** Why the last attempt came to nothing. */
+    Reply.@Nullable Failure setback;
+    @Nullable
+    PendingCall older;
+    @Nullable
+    PendingCall newer;
+
+    /** Links that were too slow to wait for, but may still answer. */
+    private List<NodeChannel> abandoned = List.of();
+    private boolean mayHaveRun;
+
+    PendingCall(Request request, int pinned, int bytes, boolean needsLease, long now, long timeoutNanos,
+            Consumer<Reply> onReply) {
+        this.request = request;
+        this.needsLease = needsLease;
+        outgoing = request;
+        startedAt = now;
+        this.pinned = pinned;
+        this.bytes = bytes;
+        this.deadline = startedAt + timeoutNanos + holdNanos();
+        this.onReply = onReply;
+    }
+
+    boolean isAppend() {
+        return request instanceof Request.Append;
+    }
+
+    /** Whether it is safe to send again when an attempt may have run. Event ids make an append so. */
+    boolean repeatable() {
+        return !(request instanceof Request.Call call) || call.isQuery();
+    }
+
+    /** How long a healthy node may keep the request on purpose. */
+    long holdNanos() {
+        return request instanceof Request.Feed feed ? TimeUnit.MILLISECONDS.toNanos(feed.waitMillis()) : 0;
+    }
+
+    /** Whether a reply that is not a refusal is of the kind that the request asks for. */
+    boolean fits(Reply reply) {
+        return (request instanceof Request.Append && reply instanceof Reply.Appended)
+                || (request instanceof Request.Read && reply instanceof Reply.Page)
+                || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
+                || (request instanceof Request.Locate && reply instanceof Reply.Located)
+                || (outgoing instanceof Request.Routes && reply instanceof Reply.Routes)
+                || (outgoing instanceof Request.ProveRoutes && reply instanceof Reply.RoutesProof)
+                || (request instanceof Request.Confirm && reply instanceof Reply.Confirmation)
+                || (request instanceof Request.Call && reply instanceof Reply.Result);
+    }
+
+    void abandonActive() {
+        if (active != null) {
+            if (abandoned.isEmpty()) {
+                abandoned = new ArrayList<>(2);
+            }
+            abandoned.add(active);
+            active = null;
+        }
+    }
+
+    /**
+     * Ends the attempt on a link, and returns whether it was the one being waited for.
+     *
+     * @param ranOrMayHave false only for a refusal; after anything else, no mere failure of the call is definite
+     */
+    boolean attemptEnded(NodeChannel channel, boolean ranOrMayHave) {
+        mayHaveRun |= ranOrMayHave;
+        if (channel.equals(active)) {
+            active = null;
+            return true;
+        }
+        abandoned.remove(channel);
+        return false;
+    }
+
+    /** Goes back to waiting for an abandoned attempt on this link, if there is one. */
+    boolean resume(NodeChannel channel) {
+        return !abandoned.isEmpty() && abandoned.remove(channel);
+    }
+
+    /** Stops listening for answers, and returns the reply that the caller may be given for this last one. */
+    Reply conclude(Reply reply) {
+        done = true;
+        abandonActive();
+        for (int i = 0; i < abandoned.size(); i++) {
+            abandoned.get(i).forget(this);
+            mayHaveRun = true;
+        }
+        if (!(reply instanceof Reply.Failure failure)) {
+            return reply;
+        }
+        boolean writes = isAppend() || !repeatable();
+        if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+            return writes ? failure : Reply.Failure.of(ErrorCode.UNAVAILABLE, failure.message());
+        }
+        if (writes && mayHaveRun && !provesNeverWritten(failure)) {
+            return Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, isAppend()
+                    ? "the events may or may not be saved; send them again with the same ids. Cause: "
+                            + failure.message()
+                    : "the operation may or may not have run. Cause: " + failure.message());
+        }
+        return failure.code() == ErrorCode.MISROUTED
+                ? new Reply.Failure(ErrorCode.UNAVAILABLE, failure.message(), failure.tryNode(), 0)
+                : failure;
+    }
+
+    /**
+     * A node recognises a whole repeat before anything else, so a conflict shows that no attempt has written. None can
+     * later: an id conflict is permanent, and so is a version conflict once the stream is past the expected version.
+     */
+    private boolean provesNeverWritten(Reply.Failure failure) {
+        return request instanceof Request.Append append && (failure.code() == ErrorCode.ID_CONFLICT
+                || (failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() > append.expectedVersion()));
+    }
+
+    /** What to report when the deadline has passed: the last refusal, unless a node has the request. */
+    Reply.Failure timedOut() {
+        PendingCall waiting = lookup == null ? this : lookup;
+        String after = "gave up after " + TimeUnit.NANOSECONDS.toMillis(deadline - startedAt) + " ms: ";
+        Reply.Failure last = waiting.setback;
+        if (last == null) {
+            return Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    after + (waiting.active == null
+                            ? "no node could take the request"
+                            : waiting.active + " did not answer"));
+        }
+        return Reply.Failure.of(last.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : last.code(),
+                after + last.message());
+    }
+}

@@ -1,0 +1,313 @@
+package dev.hawser.client;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.trust.ClusterMap;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's links to the nodes of the proven routes, and which of them a call should try next. */
+final class RoutingTable {
+    private static final int MAX_SEEDS_ASKED = 8;
+    /** Of a node's shards, how many with different members may be asked about it besides the directory. */
+    private static final int MAX_WITNESS_SHARDS = 3;
+    private static final int QUICK_ATTEMPTS = 3;
+
+    private final Shared shared;
+    private final Io io;
+    private final NodeChannel.Observer observer;
+    /** Ranks the nodes, differently for each client. */
+    private final int taste;
+    private final List<NodeChannel> seeds = new ArrayList<>();
+    /** The members, and nodes that are newer than the routes, which only an operator's recovery calls may use. */
+    private IntObjectHashMap<NodeChannel> channels = new IntObjectHashMap<>();
+    /** Every link that can have a connection, those to nodes that have left included until they have closed. */
+    private final Set<NodeChannel> dialled = new LinkedHashSet<>();
+    private final Map<Integer, List<Integer>> witnessShards = new HashMap<>();
+    private @Nullable ProvenRoutes proven;
+    private Reply.@Nullable Routes hints;
+    private List<Integer> nodes = List.of();
+    private int[] leaders = new int[0];
+
+    RoutingTable(Shared shared, Io io, NodeChannel.Observer observer) {
+        this.shared = shared;
+        this.io = io;
+        this.observer = observer;
+        taste = io.random().nextInt() | 1;
+        shared.seeds().forEach(address -> seeds.add(newLink(0, address)));
+    }
+
+    boolean isProven() {
+        return proven != null;
+    }
+
+    ProvenRoutes proven() {
+        return Objects.requireNonNull(proven);
+    }
+
+    ClusterMap map() {
+        return proven().map;
+    }
+
+    /** Whether the proven routes name the node, and have not removed it. */
+    boolean isMember(int node) {
+        return proven != null && node >= 1 && node <= map().nodes().size() && channels.containsKey(node);
+    }
+
+    boolean seats(PendingCall call, int node) {
+        return call.shard == PendingCall.NO_SHARD ? isMember(node) : map().seating(call.shard).seats(node);
+    }
+
+    @Nullable
+    NodeChannel link(int node) {
+        return channels.get(node);
+    }
+
+    boolean usable(int node) {
+        NodeChannel channel = channels.get(node);
+        return channel != null && channel.usable();
+    }
+
+    boolean isHealthy(int node) {
+        NodeChannel channel = channels.get(node);
+        return channel != null && !channel.inTrouble();
+    }
+
+    /** Takes the latest proven routes, and whatever the application's own source of routes says now. */
+    void follow(@Nullable ProvenRoutes latest) {
+        Supplier<Reply.Routes> source = shared.options().routes();
+        Reply.Routes hinted = source == null ? null : source.get();
+        boolean newHints = hinted != null && (hints == null || hinted.version() > hints.version());
+        boolean newMap = latest != null && (proven == null || latest.map.version() != map().version());
+        hints = newHints ? hinted : hints;
+        proven = latest;
+        if (newMap || newHints) {
+            relink();
+        }
+    }
+
+    private void relink() {
+        IntObjectHashMap<NodeChannel> before = channels;
+        channels = new IntObjectHashMap<>();
+        List<Reply.NodeRoute> named = proven == null ? List.of() : map().nodes();
+        for (Reply.NodeRoute route : named) {
+            if (keyFloor(route.id()) < KeyRank.NONE_VALID) {
+                channels.put(route.id(), linkFor(route, before.get(route.id())));
+            }
+        }
+        nodes = channels.keySet().stream().sorted().toList();
+        before.forEach((node, channel) -> {
+            if (node > named.size() && keyFloor(node) < KeyRank.NONE_VALID) {
+                channels.put(node, channel);
+            }
+        });
+        addUnproven(hints == null ? List.of() : hints.nodes());
+        leaders = Arrays.copyOf(leaders, proven == null ? 0 : map().shardCount());
+        witnessShards.clear();
+        for (NodeChannel channel : List.copyOf(dialled)) {
+            channel.closeIfBelow(keyFloor(channel.node()));
+            if (!channel.equals(channels.get(channel.node())) && !seeds.contains(channel)) {
+                channel.close("has left that address");
+                dialled.remove(channel);
+            }
+        }
+    }
+
+    /** Notes where nodes that the routes do not name are said to be. A certificate still shows who answers there. */
+    void addUnproven(List<Reply.NodeRoute> said) {
+        int named = proven == null ? 0 : map().nodes().size();
+        for (Reply.NodeRoute route : said) {
+            if (route.id() > named && route.isMember() && keyFloor(route.id()) < KeyRank.NONE_VALID
+                    && !channels.containsKey(route.id())) {
+                channels.put(route.id(), linkFor(route, null));
+            }
+        }
+    }
+
+    private NodeChannel linkFor(Reply.NodeRoute route, @Nullable NodeChannel old) {
+        if (old != null && old.address.equals(route.address())) {
+            return old;
+        }
+        // Keeping the seed's connection spares a short-lived client a second handshake.
+        return seeds.stream().filter(seed -> seed.node() == route.id() && seed.address.equals(route.address()))
+                .findFirst().orElseGet(() -> newLink(route.id(), route.address()));
+    }
+
+    List<Integer> directoryMembers() {
+        return map().seating(Shards.DIRECTORY).generations().get(0);
+    }
+
+    /** Whom to ask in a survey: the seeds, and the directory's members if they are known. */
+    List<NodeChannel> toSurvey() {
+        Stream<NodeChannel> members = proven == null
+                ? Stream.empty()
+                : directoryMembers().stream().map(this::link).filter(Objects::nonNull);
+        return Stream.concat(seeds().stream(), members).distinct().toList();
+    }
+
+    /** Whom to ask for the first routes: the profile's seeds or, without any, nodes that the application names. */
+    List<NodeChannel> seeds() {
+        List<NodeChannel> all = new ArrayList<>(seeds.isEmpty() ? channels.values() : seeds);
+        while (all.size() > MAX_SEEDS_ASKED) {
+            all.remove(io.random().nextInt(all.size()));
+        }
+        return all;
+    }
+
+    List<NodeChannel> anySeedAndMember() {
+        return Stream.of(seeds, List.copyOf(channels.values())).filter(some -> !some.isEmpty())
+                .map(some -> some.get(io.random().nextInt(some.size()))).distinct().toList();
+    }
+
+    /** The shards whose members can confirm a node for a request that concerns no shard. */
+    List<Integer> witnessShards(int node) {
+        return witnessShards.computeIfAbsent(node, key -> {
+            Set<Set<Integer>> sets = new HashSet<>();
+            return IntStream.range(Shards.DIRECTORY, map().shardCount())
+                    .filter(shard -> (shard == Shards.DIRECTORY || map().seating(shard).seats(node))
+                            && sets.add(Set.copyOf(map().seating(shard).generations().get(0))))
+                    .limit(1 + MAX_WITNESS_SHARDS).boxed().toList();
+        });
+    }
+
+    void leads(int shard, int node) {
+        leaders[shard] = node;
+    }
+
+    /** The candidate for a call that comes after {@code node}, or 0 if there are none. */
+    int after(PendingCall call, int node) {
+        List<Integer> candidates = candidates(call);
+        return candidates.isEmpty() ? 0 : candidates.get((candidates.indexOf(node) + 1) % candidates.size());
+    }
+
+    /** One of a call's candidates at random, or 0 if there are none. */
+    int any(PendingCall call) {
+        return anyOf(candidates(call));
+    }
+
+    /** One of the members that a call's shard is moving to, or has last moved to. */
+    int anySuccessor(PendingCall call) {
+        List<List<Integer>> generations = map().seating(call.shard).generations();
+        return anyOf(generations.get(generations.size() - 1));
+    }
+
+    private int anyOf(List<Integer> some) {
+        return some.isEmpty() ? 0 : some.get(io.random().nextInt(some.size()));
+    }
+
+    /** The best node for a call that is not pinned, or null if none is fit; the call's setback then says why. */
+    @Nullable
+    NodeChannel choose(PendingCall call) {
+        int wanted = call.hint != 0 ? call.hint : favourite(call);
+        call.hint = 0;
+        NodeChannel channel = wanted != 0 && seats(call, wanted) ? channels.get(wanted) : null;
+        if (channel != null && channel.usable()) {
+            return channel;
+        }
+        List<Integer> candidates = candidates(call);
+        int count = candidates.size();
+        // Members are listed in the order in which they succeed a leader.
+        int start = call.lastNode != 0
+                ? candidates.indexOf(call.lastNode) + 1
+                : call.isAppend() || count == 0 ? 0 : lessBusyOfTwo(candidates);
+        boolean anyNodeWillDo = call.shard == PendingCall.NO_SHARD && call.attempts + call.leaseTries < QUICK_ATTEMPTS;
+        for (int i = anyNodeWillDo ? 0 : count; i < 2 * count; i++) {
+            NodeChannel next = channels.get(candidates.get((start + i) % count).intValue());
+            if (next != null) {
+                channel = next;
+                // The first round, if there is one, takes only connections that exist.
+                if (i < count ? channel.isOpen() : channel.usable()) {
+                    return channel;
+                }
+            }
+        }
+        for (int i = 0; i < seeds.size() && !call.needsLease; i++) {
+            channel = seeds.get((call.attempts + i) % seeds.size());
+            if (channel.usable()) {
+                return channel;
+            }
+        }
+        if (channel != null) {
+            call.setback = channel.setback();
+        }
+        return null;
+    }
+
+    /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */
+    private int lessBusyOfTwo(List<Integer> candidates) {
+        int count = candidates.size();
+        int first = io.random().nextInt(count);
+        int waiting = readBacklog(candidates.get(first));
+        if (waiting == 0 || count == 1) {
+            return first;
+        }
+        int second = (first + io.random().nextInt(1, count)) % count;
+        return readBacklog(candidates.get(second)) < waiting ? second : first;
+    }
+
+    private int readBacklog(int node) {
+        NodeChannel channel = channels.get(node);
+        return channel == null ? 0 : channel.readBacklog();
+    }
+
+    private int favourite(PendingCall call) {
+        if (call.isAppend()) {
+            return leaders[call.shard];
+        }
+        int near = shared.options().nearNode();
+        if (near != 0 && call.lastNode == 0 && candidates(call).contains(near)) {
+            return near;
+        }
+        // A feed's shards lie mixed in each node's log, so every node that serves some reads them all from its disk.
+        return call.lastNode == 0 && call.request instanceof Request.Feed feed && feed.waitMillis() <= 1
+                ? candidates(call).stream().max(Comparator.comparingInt(node -> node * taste)).orElse(0)
+                : 0;
+    }
+
+    List<Integer> candidates(PendingCall call) {
+        return call.shard == PendingCall.NO_SHARD ? nodes : proven().routes.shards().get(call.shard);
+    }
+
+    /** Whether the cluster has never proved its routes, and every seed has failed since {@code time}. */
+    boolean unreachableSince(long time) {
+        return proven == null && !seeds.isEmpty() && seeds.stream().allMatch(seed -> seed.failedSince(time));
+    }
+
+    void tick(int millis) {
+        List.copyOf(dialled).forEach(channel -> channel.tick(millis));
+    }
+
+    /** The highest floor that the profile, a proof or the application gives. */
+    long keyFloor(int node) {
+        long floor = (proven == null ? shared.retirements() : proven.known).keyFloor(node);
+        if (hints != null && node >= 1 && node <= hints.nodes().size() && hints.nodes().get(node - 1).id() == node) {
+            floor = Math.max(floor, hints.nodes().get(node - 1).keyFloor());
+        }
+        return shared.options().retiredKeysAccepted() && floor < KeyRank.NONE_VALID ? 0 : floor;
+    }
+
+    private NodeChannel newLink(int node, String address) {
+        return new NodeChannel(node, address, this::dial, shared.passes(), observer, io);
+    }
+
+    private CompletableFuture<Io.Connection> dial(NodeChannel channel) {
+        dialled.add(channel);
+        return io.dial(channel.address, channel.node(), this::keyFloor, channel);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The shards that one feed reads, by slot. */
+record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer> ids) {
+    /** How many pages a reader fetches or holds at once. This bounds its memory, whatever the feed's width. */
+    static final int WINDOW = 8;
+    /** A wait of 1 ms rather than 0 spares the round trip to a majority, where any committed prefix will do. */
+    static final int ANY_PREFIX = 1;
+
+    int width() {
+        return ids.size();
+    }
+
+    /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */
+    CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
+        return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
+                limit, waitMillis, from.seen()))
+                .exceptionally(error -> Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.hawser.consensus;
+
+import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members' acks of the current term's entries. Every replica keeps one, and derives the commit from it. A node
+ * counts five acks for each entry, over thousands of replicas, so the seats lie in one array, in the configuration's
+ * order: as objects, their cache misses were a third of the event loop's time.
+ */
+final class AckTracker {
+    /** A seat's words: its node and seated nonce, then the index, nonce and standing of its newest matched ack. */
+    private static final int NODE = 0;
+    private static final int SEATED_INCARNATION_ID = 1;
+    private static final int INDEX = 2;
+    private static final int INCARNATION_ID = 3;
+    private static final int RECOVERY_STATUS = 4;
+    private static final int WORDS = 5;
+
+    private static final RecoveryStatus[] RECOVERY_STATUSES = RecoveryStatus.values();
+
+    /** Acks of entries that have not arrived. With only the newest, a slow replica would never match one. */
+    private record Ahead(Ack oldest, @Nullable Ack newest) {}
+
+    private final RaftLog log;
+    private final Peers peers;
+    private final Quorum quorum;
+    private final int members;
+    private final long[] seats;
+    private @Nullable Map<Integer, Ahead> ahead;
+
+    /** Starts with no acks, for the chain's newest configuration. */
+    AckTracker(RaftLog log, Peers peers) {
+        this.log = log;
+        this.peers = peers;
+        List<Configuration.Member> seated = log.configuration().members();
+        members = seated.size();
+        seats = new long[members * WORDS];
+        for (int seat = 0; seat < members; seat++) {
+            seats[seat * WORDS + NODE] = seated.get(seat).node();
+            seats[seat * WORDS + SEATED_INCARNATION_ID] = seated.get(seat).incarnationId();
+        }
+        quorum = new Quorum(log.configuration());
+    }
+
+    /** The same acks, counted in the chain's newest configuration. */
+    AckTracker reseated() {
+        AckTracker next = new AckTracker(log, peers);
+        for (int from = 0; from < seats.length; from += WORDS) {
+            int to = next.find((int) seats[from + NODE]);
+            if (to >= 0) {
+                System.arraycopy(seats, from + INDEX, next.seats, to + INDEX, WORDS - INDEX);
+            }
+        }
+        next.ahead = ahead;
+        return next;
+    }
+
+    Quorum quorum() {
+        return quorum;
+    }
+
+    void addPrefetchTargets(List<Object> parts) {
+        Collections.addAll(parts, this, seats, quorum);
+    }
+
+    int members() {
+        return members;
+    }
+
+    int member(int seat) {
+        return (int) seats[seat * WORDS + NODE];
+    }
+
+    boolean isMember(int node) {
+        return find(node) >= 0;
+    }
+
+    /** Records a node's ack of an entry that this replica holds. */
+    void matched(int node, long index, Incarnation incarnation) {
+        int at = find(node);
+        if (at >= 0 && (seats[at + INCARNATION_ID] != incarnation.incarnationId() || index >= seats[at + INDEX])) {
+            seats[at + INDEX] = index;
+            seats[at + INCARNATION_ID] = incarnation.incarnationId();
+            seats[at + RECOVERY_STATUS] = Quorum.provenRecoveryStatus(node, incarnation, peers).ordinal();
+        }
+    }
+
+    /** Keeps an ack of an entry past the end of this log. It counts for nothing until that entry arrives. */
+    void ahead(int node, Ack ack) {
+        if (ahead == null) {
+            ahead = new TreeMap<>();
+        }
+        ahead.merge(node, new Ahead(ack, null), (kept, _) -> ack.synced().index() <= kept.oldest.synced().index()
+                ? new Ahead(ack, kept.newest)
+                : new Ahead(kept.oldest, ack));
+    }
+
+    /** Compares the kept acks with the entries that have arrived since. */
+    void catchUp() {
+        Map<Integer, Ahead> kept = ahead;
+        if (kept != null) {
+            ahead = null;
+            kept.forEach((node, acks) -> {
+                reconsider(node, acks.oldest);
+                if (acks.newest != null) {
+                    reconsider(node, acks.newest);
+                }
+            });
+        }
+    }
+
+    private void reconsider(int node, Ack ack) {
+        if (ack.synced().index() > log.lastIndex()) {
+            ahead(node, ack);
+        } else if (log.holds(ack.synced())) {
+            matched(node, ack.synced().index(), ack.incarnation());
+        }
+    }
+
+    /** The highest index that a quorum holds, or the present commit. */
+    long committable() {
+        long best = log.committedIndex();
+        for (int at = 0; at < seats.length; at += WORDS) {
+            if (seats[at + INDEX] > best && isHeld(seats[at + INDEX])) {
+                best = seats[at + INDEX];
+            }
+        }
+        return best;
+    }
+
+    private boolean isHeld(long index) {
+        int sure = 0;
+        int seated = 0;
+        int blank = 0;
+        for (int at = 0, bit = 1; at < seats.length; at += WORDS, bit <<= 1) {
+            if (seats[at + INDEX] >= index) {
+                RecoveryStatus recoveryStatus = RECOVERY_STATUSES[(int) seats[at + RECOVERY_STATUS]];
+                boolean isSeated = Quorum.holdsSeat(seats[at + SEATED_INCARNATION_ID], seats[at + INCARNATION_ID]);
+                sure |= Quorum.counts(recoveryStatus, isSeated) ? bit : 0;
+                seated |= isSeated ? bit : 0;
+                blank |= recoveryStatus == RecoveryStatus.EMPTY ? bit : 0;
+            }
+        }
+        return quorum.isMet(sure, seated, blank);
+    }
+
+    private int find(int node) {
+        for (int at = 0; at < seats.length; at += WORDS) {
+            if (seats[at + NODE] == node) {
+                return at;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.hawser.consensus;
+
+import dev.hawser.consensus.RaftLog.ActiveConfiguration;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.protocol.trust.Membership;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for what may follow what in a log: who may seal, how a term opens, and how a configuration may change. */
+final class AppendRules {
+    private AppendRules() {}
+
+    /**
+     * Checks a run that the gate has passed, in its place: after {@code before}, with {@code activeConfiguration} in
+     * force.
+     */
+    static @Nullable Rejection check(ActiveConfiguration activeConfiguration, Position before, SealedBatch batch,
+            Membership membership) {
+        ControlEntry controlEntry = batch.first().body() instanceof ControlEntry body ? body : null;
+        boolean opensTerm = batch.first().term() > before.term();
+        if (opensTerm && controlEntry == null) {
+            return Rejection.UNPROVEN_TERM;
+        }
+        int leader = opensTerm && controlEntry != null
+                ? controlEntry.proof().ballot().candidate()
+                : activeConfiguration.leader();
+        if (batch.seal().node() != leader) {
+            return Rejection.NOT_LEADER;
+        }
+        if (opensTerm
+                ? !activeConfiguration.configuration().honours(batch.seal())
+                : batch.seal().signer().rank() < activeConfiguration.leaderKeyFloor()) {
+            return Rejection.RETIRED_KEY;
+        }
+        if (controlEntry == null) {
+            return null;
+        }
+        if (opensTerm) {
+            return checkOpening(activeConfiguration.configuration(), before, controlEntry);
+        }
+        if (activeConfiguration.control() == null
+                || !controlEntry.proof().ballot().equals(activeConfiguration.control().proof().ballot())) {
+            return Rejection.UNPROVEN_TERM;
+        }
+        return isStep(activeConfiguration.configuration(), controlEntry.configuration(), membership)
+                ? null
+                : Rejection.UNORDERED_ROSTER;
+    }
+
+    /**
+     * Any later leader holds all that is committed, so its voters and their keys are no older than this
+     * configuration's.
+     */
+    static @Nullable Rejection checkElectors(Configuration committed, ElectionCertificate proof) {
+        if (proof.ballot().electorate().generation() < committed.generation()) {
+            return Rejection.NOT_MEMBER;
+        }
+        boolean retired = proof.votes().stream().map(Vote::seal)
+                .anyMatch(seal -> committed.member(seal.node()) != null && !committed.honours(seal));
+        return retired ? Rejection.RETIRED_KEY : null;
+    }
+
+    /** The configuration of a term's first entry: the incarnations that elected the leader take their seats. */
+    static Configuration opening(Configuration configuration, List<Vote> votes) {
+        Map<Integer, Long> incarnationIds = new HashMap<>();
+        votes.forEach(vote -> incarnationIds.put(vote.seal().node(), vote.incarnation().incarnationId()));
+        return configuration.withMembers(configuration.members().stream()
+                .map(member -> new Configuration.Member(member.node(),
+                        incarnationIds.getOrDefault(member.node(), member.incarnationId()), member.keyFloor()))
+                .toList());
+    }
+
+    private static @Nullable Rejection checkOpening(Configuration configuration, Position before,
+            ControlEntry controlEntry) {
+        ElectionCertificate proof = controlEntry.proof();
+        if (!proof.ballot().last().equals(before)) {
+            return Rejection.BROKEN_CHAIN;
+        }
+        List<Vote> electing = new Quorum(configuration).electing(proof.votes(), null);
+        if (!proof.ballot().electorate().equals(configuration.electorate()) || electing == null) {
+            return Rejection.NO_QUORUM;
+        }
+        return controlEntry.configuration().equals(opening(configuration, proof.votes()))
+                ? null
+                : Rejection.UNORDERED_ROSTER;
+    }
+
+    private static boolean isStep(Configuration from, Configuration to, Membership membership) {
+        for (Configuration.Member member : to.members()) {
+            Configuration.Member earlier = from.member(member.node());
+            long floor = earlier == null ? 0 : earlier.keyFloor();
+            if (member.keyFloor() < floor || member.keyFloor() > Math.max(floor, membership.keyFloor(member.node()))) {
+                return false;
+            }
+        }
+        if (from.joint()) {
+            return to.target() == from.target() && to.generation() == (to.joint() ? from.generation() : from.target());
+        }
+        return to.generation() == from.generation()
+                && (to.joint() ? to.target() == from.target() : to.target() >= from.target());
+    }
+}

@@ -1,0 +1,88 @@
+package dev.hawser.consensus;
+
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.Vote;
+import dev.hawser.wire.WireReader;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to become leader: pre-votes, which change nobody's term, and then votes. */
+final class Candidate {
+    private final Replica replica;
+    private final Host host;
+    private final Map<Integer, Vote> votes = new TreeMap<>();
+    private Ballot ballot;
+
+    Candidate(Replica replica) {
+        this.replica = replica;
+        host = replica.host;
+        ballot = preBallot();
+    }
+
+    private Ballot preBallot() {
+        return new Ballot(replica.shard, replica.term() + 1, true, host.self(), replica.incarnation().incarnationId(),
+                replica.log.last(), replica.log.configuration().electorate());
+    }
+
+    /** Whether this is still asking for pre-votes as a new campaign would, so that those on their way can count. */
+    boolean canGoOn() {
+        return ballot.equals(preBallot());
+    }
+
+    void start() {
+        voteRequest(replica.term() > ballot.last().term() ? replica.hardState().proof() : null);
+        voteForSelf();
+    }
+
+    void count(Ballot voted, Vote vote) {
+        if (!voted.equals(ballot)
+                || !(replica.role() instanceof Follower follower && follower.electionTimer.runs(this))) {
+            return;
+        }
+        votes.put(vote.seal().node(), vote);
+        List<Vote> electing = replica.quorum().electing(votes.values(), host.peers());
+        if (electing == null) {
+            return;
+        }
+        ElectionCertificate proof = new ElectionCertificate(ballot, electing);
+        replica.adopt(proof, host.self());
+        if (!ballot.preVote()) {
+            Leader leader = new Leader(replica, proof);
+            replica.become(leader);
+            leader.announce();
+        } else {
+            ballot = ballot.asBinding();
+            votes.clear();
+            replica.become(new Follower(replica, this));
+            voteRequest(proof);
+            host.afterSync(this::voteForSelf);
+        }
+    }
+
+    private void voteRequest(@Nullable ElectionCertificate basis) {
+        ControlEntry newest = replica.log.activeConfiguration().control();
+        Configuration configuration = replica.log.configuration();
+        Message voteRequest = new Message.VoteRequest(replica.shard, ballot, replica.log.tip(),
+                newest == null ? null : newest.proof(), basis,
+                replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                        ? WireReader.MAX_NUMBER
+                        : host.membership().version());
+        for (Configuration.Member member : configuration.members()) {
+            if (member.node() != host.self() && configuration.isVoter(member.node())) {
+                host.send(member.node(), voteRequest);
+            }
+        }
+    }
+
+    private void voteForSelf() {
+        Ballot voted = ballot;
+        Voter.sign(replica, voted, replica.incarnation(), vote -> count(voted, vote));
+    }
+}

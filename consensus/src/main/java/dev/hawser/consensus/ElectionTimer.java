@@ -1,0 +1,201 @@
+package dev.hawser.consensus;
+
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the term's leader is still at work, and when to stand in its place. */
+final class ElectionTimer {
+    private static final int MAX_BACKOFF_STEPS = 3;
+    private static final int MAX_TERM_BACKOFF_STEPS = 4;
+
+    private final Replica replica;
+    private final Host host;
+
+    private @Nullable Candidate campaign;
+    private long heardAt;
+    private boolean dismissed;
+    private boolean resigned;
+    private long resignedAt;
+    private boolean led;
+    /** Whether {@code standAt} is set: there is no leader, and an election could be won. */
+    private boolean waiting;
+    private long standAt;
+    private boolean yielded;
+    private int failures;
+    /** A pre-vote request that came just before this replica noticed the leader's end for itself. */
+    private Message.@Nullable VoteRequest deferred;
+    private long deferredAt;
+
+    ElectionTimer(Replica replica, @Nullable Candidate campaign) {
+        this.replica = replica;
+        this.campaign = campaign;
+        host = replica.host;
+        heardAt = host.now();
+        if (replica.term() > 0) {
+            // An election may be under way, and its winner not yet in anyone's heartbeat.
+            // Each term that ends without a leader doubles the wait, so a round fits in it however slow the nodes are.
+            long leaderless = Math.clamp(replica.term() - replica.log.last().term() - 1, 0, MAX_TERM_BACKOFF_STEPS);
+            holdUntil(host.now() + withJitter(host.timing().failure() << leaderless));
+        }
+    }
+
+    boolean isLed() {
+        int leader = replica.leader();
+        Peers peers = host.peers();
+        // A leader whose heartbeats still claim the shard long after it resigned did not mean it.
+        if (resigned && (host.now() - resignedAt < host.timing().patience() || !peers.leads(leader, replica.shard))) {
+            return false;
+        }
+        return leader != 0 && leader != host.self() && !dismissed && peers.healthy(leader)
+                && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
+    }
+
+    void heardLeader() {
+        heardAt = host.now();
+        campaign = null;
+        // A key that is distrusted is not heard, so the leader has been given a new one.
+        dismissed = false;
+    }
+
+    void dismissLeader() {
+        dismissed = true;
+    }
+
+    void leaderResigned(int successor) {
+        resigned = true;
+        resignedAt = host.now();
+        noteLed(false);
+        if (successor == host.self()) {
+            stand();
+        } else if (successor != 0) {
+            holdUntil(host.now() + host.timing().retry() + rank() * host.timing().stagger());
+        }
+    }
+
+    void defer(Message.VoteRequest voteRequest) {
+        deferred = voteRequest;
+        deferredAt = host.now();
+    }
+
+    /** Gives a candidate that this replica has backed time to win, once, so that a hopeless one cannot starve it. */
+    void backed() {
+        if (!yielded) {
+            yielded = true;
+            long time = host.now() + host.timing().retry() + rank() * stagger();
+            holdUntil(waiting && standAt - time > 0 ? standAt : time);
+        }
+    }
+
+    void onGrant(Message.VoteResponse voteResponse) {
+        if (campaign != null) {
+            campaign.count(voteResponse.ballot(), voteResponse.vote());
+        }
+    }
+
+    boolean runs(Candidate running) {
+        return running.equals(campaign);
+    }
+
+    boolean tick() {
+        noteLed(isLed());
+        if (led) {
+            return false;
+        }
+        if (!couldWin()) {
+            waiting = false;
+            return false;
+        }
+        if (!waiting) {
+            holdUntil(host.now() + rank() * stagger());
+        }
+        if (host.now() - standAt >= 0 && host.mayStand(rank() == 0)) {
+            stand();
+        }
+        return failures < MAX_BACKOFF_STEPS;
+    }
+
+    private void noteLed(boolean now) {
+        if (now) {
+            campaign = null;
+            waiting = false;
+            yielded = false;
+            failures = 0;
+        }
+        if (now != led) {
+            led = now;
+            replica.observer.changed();
+        }
+        Message.VoteRequest voteRequest = deferred;
+        if (!now && voteRequest != null) {
+            deferred = null;
+            if (host.now() - deferredAt < host.timing().retry()) {
+                Voter.onVoteRequest(replica, voteRequest);
+            }
+        }
+    }
+
+    private void stand() {
+        if (!mayLead()) {
+            return;
+        }
+        long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
+        holdUntil(host.now() + withJitter(wait));
+        if (campaign == null || !campaign.canGoOn()) {
+            campaign = new Candidate(replica);
+        }
+        campaign.start();
+    }
+
+    private boolean couldWin() {
+        Peers peers = host.peers();
+        Quorum quorum = replica.quorum();
+        return mayLead() && peers.healthy(host.self())
+                && quorum.isMajority(peers::healthy) && (isRecovered() || quorum.isEveryone(peers::reachable));
+    }
+
+    /** A voter whose key the log has retired could win, and then seal nothing that the others accept. */
+    private boolean mayLead() {
+        Configuration configuration = replica.log.configuration();
+        return configuration.isVoter(host.self())
+                && host.keyRank() >= Objects.requireNonNull(configuration.member(host.self())).keyFloor();
+    }
+
+    private boolean isRecovered() {
+        return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0;
+    }
+
+    /** How many working voters are preferred to this one. Successors stand in turn, so that votes do not split. */
+    private int rank() {
+        Configuration configuration = replica.log.configuration();
+        Peers peers = host.peers();
+        boolean prompt = peers.prompt(host.self());
+        int rank = prompt ? 0 : configuration.members().size();
+        for (int node : configuration.joint()
+                ? Configuration.nodesOf(configuration.incoming(), configuration.voters())
+                : configuration.voters()) {
+            if (node == host.self()) {
+                break;
+            }
+            boolean ahead = prompt ? peers.prompt(node) : peers.healthy(node);
+            rank += ahead && (node != replica.leader() || !isRecovered()) ? 1 : 0;
+        }
+        return rank;
+    }
+
+    private void holdUntil(long time) {
+        waiting = true;
+        standAt = time;
+    }
+
+    /** Without a sure majority everyone must vote, which after a restart is slow, so the gaps are wider. */
+    private long stagger() {
+        return isRecovered() ? host.timing().stagger() : host.timing().failure();
+    }
+
+    private long withJitter(long wait) {
+        return wait + Math.floorMod(host.random(), wait);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.protocol.quorum.Vouch;
+
+/** Which incarnation a replica is, and how far it can answer for its past. See {@link RecoveryStatus}. */
+final class IncarnationState {
+    private final Replica replica;
+    private final Host host;
+    private final RaftLog log;
+    private Incarnation incarnation;
+    private boolean clearingBlank;
+
+    IncarnationState(Replica replica, long incarnationId) {
+        this.replica = replica;
+        host = replica.host;
+        log = replica.log;
+        incarnation = newcomer(incarnationId);
+    }
+
+    Incarnation incarnation() {
+        return incarnation;
+    }
+
+    private Incarnation newcomer(long incarnationId) {
+        return new Incarnation(incarnationId,
+                replica.hardState().blank() ? RecoveryStatus.EMPTY : RecoveryStatus.UNVERIFIED);
+    }
+
+    /** The voice for an ack. */
+    Incarnation offered() {
+        // An empty replica takes no seat in a generation that is over. It may have been one of that generation's
+        // members, and deleted the very entries that ended it.
+        boolean seatless = incarnation.recoveryStatus() == RecoveryStatus.EMPTY
+                && log.configuration().generation() < host.membership().settledGeneration(replica.shard);
+        return seatless ? Incarnation.SEATLESS : incarnation;
+    }
+
+    /** The newest configuration has changed, and {@code before} is what it followed. */
+    void configurationChanged(Configuration before) {
+        if (before.seats(host.self(), incarnation.incarnationId())
+                && !log.configuration().seats(host.self(), incarnation.incarnationId())) {
+            if (log.configuration().member(host.self()) != null
+                    && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED) {
+                replica.observer.displaced();
+            }
+            // Another incarnation may have promised things in this one's name.
+            startOver();
+        }
+    }
+
+    void startOver() {
+        speakAs(newcomer(host.random()));
+    }
+
+    /** Becomes sure once it holds a committed entry that admits it, and the directory that this entry names. */
+    void review() {
+        if (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED || clearingBlank) {
+            return;
+        }
+        RaftLog.ActiveConfiguration admitting = log.committedActive();
+        if (admitting.control() != null && admitting.configuration().seats(host.self(), incarnation.incarnationId())
+                && log.synced().index() >= admitting.index()
+                && host.membership().version() >= admitting.control().directoryVersion()) {
+            if (replica.hardState().blank()) {
+                // Once sure it may be made a voter, and one that restarted as blank could leave its set no quorum.
+                clearingBlank = true;
+                replica.save(replica.hardState().withBlank(false));
+                host.afterSync(() -> {
+                    clearingBlank = false;
+                    replica.synced();
+                });
+            } else {
+                speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.RECOVERED));
+            }
+        }
+    }
+
+    boolean vouch(Vouch vouch) {
+        if (vouch.acceptLoss() && incarnation.recoveryStatus() == RecoveryStatus.EMPTY) {
+            replica.save(replica.hardState().withBlank(false));
+            speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.UNVERIFIED));
+            return true;
+        }
+        if (!vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.UNVERIFIED
+                || incarnation.recoveryStatus() == RecoveryStatus.VOUCHED)) {
+            // A nonce that has lost its seat is never taken up again.
+            speakAs(new Incarnation(incarnation.incarnationId() == vouch.boot() ? vouch.boot() : vouch.incarnationId(),
+                    RecoveryStatus.VOUCHED));
+            return true;
+        }
+        return false;
+    }
+
+    private void speakAs(Incarnation changed) {
+        incarnation = changed;
+        replica.incarnationChanged();
+    }
+}

@@ -1,0 +1,178 @@
+package dev.hawser.consensus;
+
+import dev.hawser.peer.message.Message;
+import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's stream of entries to one member: straight from the flush while the member keeps up, and from the store
+ * when it does not. What it believes of the member only steers sending; commits come from the {@link AckTracker}.
+ */
+final class Progress {
+    /** A member this close to the end will not hold up a commit for long. */
+    private static final int NEAR_ENTRIES = 256;
+
+    final int node;
+    private final Replica replica;
+    private final Role owner;
+    private final Host host;
+    private final RaftLog log;
+    private final ElectionCertificate proof;
+
+    private long boot;
+    private @Nullable Incarnation incarnation;
+    private long sent;
+    private long matched;
+    /** The term of the member's last entry if that entry is not in this log, otherwise 0. */
+    private long divergedTerm;
+    private boolean loading;
+    private boolean proving;
+    private long rewoundTo = -1;
+    private long rewoundAt;
+    private long activeAt;
+
+    Progress(Replica replica, ElectionCertificate proof, int node) {
+        this.replica = replica;
+        this.proof = proof;
+        this.node = node;
+        owner = replica.role();
+        host = replica.host;
+        log = replica.log;
+        boot = host.peers().boot(node);
+        sent = log.lastIndex();
+        probe();
+    }
+
+    /** Sends a run just sealed, unless the member is still being sent earlier ones or its link is full. */
+    void offer(Message.Append append) {
+        SealedBatch batch = append.batches().getFirst();
+        if (sent == batch.first().index() - 1 && !loading && host.peers().hasRoom(node)) {
+            if (matched == sent) {
+                activeAt = host.now();
+            }
+            sent = batch.last().index();
+            host.send(node, append);
+        } else {
+            load();
+        }
+    }
+
+    void onAck(Ack ack, boolean held) {
+        if (incarnation == null || incarnation.incarnationId() != ack.incarnation().incarnationId()) {
+            matched = 0;
+        }
+        if (!ack.incarnation().equals(incarnation)) {
+            incarnation = ack.incarnation();
+        }
+        if (held && ack.synced().index() > matched) {
+            matched = ack.synced().index();
+            divergedTerm = 0;
+            activeAt = host.now();
+        }
+        rewind(ack, held);
+        if (ack.wantsProof() && !proving) {
+            prove();
+        }
+    }
+
+    void rewind(Ack ack, boolean held) {
+        long after = held ? ack.synced().index() : ack.resendAfter();
+        // Each run that was in flight when the gap opened brings the same request.
+        boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.resendAfter();
+        if (ack.resendAfter() >= 0 && after <= log.lastIndex() && !repeat) {
+            sent = after;
+            divergedTerm = held ? 0 : ack.synced().term();
+            rewoundTo = after;
+            rewoundAt = host.now();
+            load();
+        }
+    }
+
+    private void load() {
+        if (loading || sent >= log.lastIndex() || !host.peers().healthy(node)) {
+            return;
+        }
+        loading = true;
+        long after = sent;
+        host.loadRuns(replica.shard, node, after + 1, divergedTerm, batches -> {
+            loading = false;
+            activeAt = host.now();
+            // A node that has left must not get the entry that says so. If the leader then lost it, that node would
+            // have the longest log and no seat, so it would neither vote nor stand.
+            if (!owner.equals(replica.role()) || batches.isEmpty() || log.configuration().member(node) == null) {
+                return;
+            }
+            if (sent == after) {
+                host.send(node, new Message.Append(replica.shard, replica.term(), batches));
+                sent = batches.getLast().last().index();
+                divergedTerm = batches.getLast().last().term() > divergedTerm ? 0 : divergedTerm;
+            }
+            load();
+        });
+    }
+
+    private void prove() {
+        Position position = log.position(Math.min(matched, log.committedIndex()));
+        if (position != null && position.index() > 0) {
+            proving = true;
+            replica.checkpoint(position, checkpoint -> {
+                proving = false;
+                if (checkpoint != null) {
+                    host.send(node, new Message.CheckpointMessage(replica.shard, checkpoint));
+                }
+            });
+        }
+    }
+
+    void tick() {
+        if (!host.peers().reachable(node)) {
+            return;
+        }
+        if (host.peers().boot(node) != boot) {
+            boot = host.peers().boot(node);
+            incarnation = null;
+            matched = 0;
+            rewoundTo = -1;
+            sent = log.lastIndex();
+            probe();
+        }
+        load();
+        boolean settled = matched == log.lastIndex() && incarnation != null
+                && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED;
+        if (!settled && !loading && host.now() - activeAt > host.resendAfter() && host.peers().hasRoom(node)) {
+            probe();
+        }
+    }
+
+    private void probe() {
+        activeAt = host.now();
+        host.send(node, new Message.AnnounceTerm(replica.shard, sent, proof));
+    }
+
+    @Nullable
+    Incarnation incarnation() {
+        return incarnation;
+    }
+
+    long matched() {
+        return matched;
+    }
+
+    /** Holds the newest configuration, and nearly all that is committed. */
+    boolean isNear() {
+        return matched >= log.activeConfiguration().index() && matched + NEAR_ENTRIES >= log.committedIndex();
+    }
+
+    /** Healthy, sure, near and no shorter of space than the rest: fit to lead, or to be counted on in a new majority. */
+    boolean isFit() {
+        return incarnation != null && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
+                && log.configuration().seats(node, incarnation.incarnationId())
+                && isNear() && host.peers().healthy(node)
+                && (DiskSpace.hasRoom(replica, node) || DiskSpace.isExhausted(replica));
+    }
+}

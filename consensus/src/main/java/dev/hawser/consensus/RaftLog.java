@@ -1,0 +1,258 @@
+package dev.hawser.consensus;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.Configuration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's view of its log: the positions after the commit, and the configurations in force. Payloads stay in the
+ * store, so a long uncommitted tail costs little memory.
+ */
+public final class RaftLog {
+    /**
+     * The configuration in force from {@code index} on, and the entry that set it, or null for the founding
+     * configuration.
+     */
+    record ActiveConfiguration(long index, Configuration configuration, @Nullable ControlEntry control, int leader,
+            long leaderKeyFloor) {
+        static ActiveConfiguration founding(List<Integer> voters) {
+            return new ActiveConfiguration(0, Configuration.founding(voters), null, 0, KeyRank.NONE_VALID);
+        }
+
+        static ActiveConfiguration of(Entry entry, ControlEntry controlEntry) {
+            int leader = controlEntry.proof().ballot().candidate();
+            Configuration.Member seat = controlEntry.configuration().member(leader);
+            return new ActiveConfiguration(entry.index(), controlEntry.configuration(), controlEntry, leader,
+                    seat == null ? KeyRank.NONE_VALID : seat.keyFloor());
+        }
+    }
+
+    private final int shard;
+    private final Host host;
+    /** The committed reign, then those of the tail. */
+    private final List<ActiveConfiguration> activeConfigurations = new ArrayList<>(2);
+    private final RecentPositions recent;
+    /** Numbers and not positions, since the collector charges for each new object that an old one points to. */
+    private long committedIndex;
+    private long syncedIndex;
+    private long lastIndex;
+    private long lastTerm;
+    private ActiveConfiguration activeConfiguration;
+    private ActiveConfiguration committedActive;
+    private @Nullable SignedHead tip;
+    private int cuts;
+
+    RaftLog(int shard, Host host, SavedReplica saved) {
+        this.shard = shard;
+        this.host = host;
+        Position last = saved.committed();
+        committedIndex = last.index();
+        recent = new RecentPositions(last);
+        for (List<Position> run : saved.tail()) {
+            for (Position position : run) {
+                recent.add(position, position.equals(run.getLast()), committedIndex);
+                last = position;
+            }
+        }
+        activeConfigurations
+                .add(ActiveConfiguration.founding(Objects.requireNonNull(host.membership().voters(shard, 0))));
+        saved.controls()
+                .forEach(entry -> activeConfigurations.add(ActiveConfiguration.of(entry, (ControlEntry) entry.body())));
+        lastIndex = last.index();
+        lastTerm = last.term();
+        activeConfiguration = activeConfigurations.getLast();
+        committedActive = activeConfigurations.getFirst();
+        retireActiveConfigurations();
+        syncedIndex = lastIndex;
+        tip = saved.tip();
+    }
+
+    public Position committed() {
+        return recent.get(committedIndex);
+    }
+
+    public Position last() {
+        return recent.get(lastIndex);
+    }
+
+    long committedIndex() {
+        return committedIndex;
+    }
+
+    long lastIndex() {
+        return lastIndex;
+    }
+
+    long lastTerm() {
+        return lastTerm;
+    }
+
+    Position synced() {
+        return recent.get(syncedIndex);
+    }
+
+    @Nullable
+    SignedHead tip() {
+        return tip;
+    }
+
+    /** The newest configuration, committed or not: the one that quorums are counted in. */
+    public Configuration configuration() {
+        return activeConfiguration.configuration;
+    }
+
+    public Configuration committedConfiguration() {
+        return committedActive().configuration;
+    }
+
+    ActiveConfiguration activeConfiguration() {
+        return activeConfiguration;
+    }
+
+    ActiveConfiguration committedActive() {
+        return committedActive;
+    }
+
+    boolean configurationIsCommitted() {
+        return activeConfiguration.index <= committedIndex;
+    }
+
+    /** The reign in force after the entry at {@code index}, which is not below the commit. */
+    ActiveConfiguration activeConfigurationAt(long index) {
+        if (activeConfiguration.index <= index) {
+            return activeConfiguration;
+        }
+        int at = activeConfigurations.size() - 1;
+        while (activeConfigurations.get(at).index > index) {
+            at--;
+        }
+        return activeConfigurations.get(at);
+    }
+
+    public @Nullable Position position(long index) {
+        if (recent.covers(index)) {
+            return recent.get(index);
+        }
+        if (index > lastIndex) {
+            return null;
+        }
+        return index == 0 ? Position.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
+    }
+
+    public boolean holds(Position position) {
+        return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
+    }
+
+    /** Whether the log may be cut after this index, which is at most the last. */
+    boolean canCutAfter(long index) {
+        return index == committedIndex || (index > committedIndex && recent.endsRun(index));
+    }
+
+    /** Adds a run in place of any entries from its first index on. */
+    void append(SealedBatch batch) {
+        long before = batch.first().index() - 1;
+        Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
+        if (before < lastIndex) {
+            cutAfter(before);
+        }
+        Entry end = batch.last();
+        for (Entry entry : batch.entries()) {
+            recent.add(entry.position(), entry.index() == end.index(), oldestNeeded());
+        }
+        if (end.body() instanceof ControlEntry controlEntry) {
+            activeConfiguration = ActiveConfiguration.of(end, controlEntry);
+            activeConfigurations.add(activeConfiguration);
+        }
+        lastIndex = end.index();
+        lastTerm = end.term();
+        tip = batch.signedHead();
+    }
+
+    /** A majority of others can commit what this replica has yet to sync. */
+    private long oldestNeeded() {
+        return Math.min(committedIndex, syncedIndex);
+    }
+
+    /** How often the log has been cut. */
+    int cuts() {
+        return cuts;
+    }
+
+    /**
+     * Notes a sync that began after {@code cutsThen} cuts, and returns whether it counts. After a later cut, the disk
+     * may hold the cut and not yet what followed it, even if that is the same run again.
+     */
+    boolean markSynced(long index, int cutsThen) {
+        if (cuts == cutsThen) {
+            syncedIndex = index;
+        }
+        return cuts == cutsThen;
+    }
+
+    /** The index before the run that holds an uncommitted entry. */
+    public long beforeRunOf(long index) {
+        long before = index - 1;
+        while (!canCutAfter(before)) {
+            before--;
+        }
+        return before;
+    }
+
+    /** The store keeps the lost entries until a run takes their place. */
+    void loseAfter(long index, @Nullable SignedHead newHead) {
+        cutAfter(index);
+        tip = newHead;
+    }
+
+    private void cutAfter(long index) {
+        cuts++;
+        recent.cutAfter(index);
+        activeConfigurations.removeIf(dropped -> dropped.index > index);
+        activeConfiguration = activeConfigurations.getLast();
+        lastIndex = index;
+        lastTerm = last().term();
+        syncedIndex = Math.min(syncedIndex, index);
+    }
+
+    /** Commits every whole run through {@code index}, and returns whether that is news. */
+    boolean commit(long index) {
+        long end = index;
+        while (end > committedIndex && !recent.endsRun(end)) {
+            end--;
+        }
+        if (end <= committedIndex) {
+            return false;
+        }
+        committedIndex = end;
+        retireActiveConfigurations();
+        return true;
+    }
+
+    private void retireActiveConfigurations() {
+        while (committedActive.index < activeConfiguration.index
+                && activeConfigurations.get(1).index <= committedIndex) {
+            activeConfigurations.removeFirst();
+            committedActive = activeConfigurations.getFirst();
+        }
+    }
+
+    void tick() {
+        recent.shrink(oldestNeeded());
+    }
+
+    void addPrefetchTargets(List<Object> parts) {
+        Collections.addAll(parts, this, activeConfiguration);
+        recent.addPrefetchTargets(parts);
+    }
+}

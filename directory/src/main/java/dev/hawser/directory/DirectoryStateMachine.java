@@ -1,0 +1,180 @@
+package dev.hawser.directory;
+
+import static dev.hawser.directory.records.CommandRefusedException.require;
+
+import dev.hawser.directory.accounts.Accounts;
+import dev.hawser.directory.accounts.Grants;
+import dev.hawser.directory.accounts.KeyedTable;
+import dev.hawser.directory.placement.TopologyEdit;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.CommandRefusedException;
+import dev.hawser.directory.records.DirectoryRecord;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeState;
+import dev.hawser.directory.topology.RetirementLog;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The directory's state, and what each record does to it. A record that is not valid does nothing, on every node. */
+final class DirectoryStateMachine {
+    final Accounts accounts;
+    final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
+    final Grants grants = new Grants();
+    final Heads heads;
+    final RetirementLog retirements = new RetirementLog();
+    private final Absences absences = new Absences();
+    private final Hash cluster;
+    private volatile Topology topology;
+    /** The oldest authority that has not ended its own orders. */
+    private volatile int orderFloor;
+
+    DirectoryStateMachine(Genesis genesis) {
+        accounts = new Accounts(genesis);
+        cluster = genesis.cluster();
+        topology = genesis.topology();
+        heads = new Heads(topology, accounts.tree);
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    /** Whether the record's evidence holds and it says something new. Any thread may ask. */
+    boolean wants(DirectoryRecord record, Proofs proofs, long version) {
+        Topology now = topology;
+        return switch (record) {
+            case DirectoryRecord.Ordered signed -> {
+                SignedCommand command = openIfValid(signed);
+                yield command != null && outcomes.get(command.id()) == null;
+            }
+            case DirectoryRecord.Settled(Checkpoint checkpoint) -> {
+                CheckpointBody body = checkpoint.body();
+                yield now.hasShard(body.shard()) && body.generation() > now.placement(body.shard()).settled()
+                        && proofs.check(checkpoint) == null;
+            }
+            case DirectoryRecord.Absence report -> report.version() <= version && !proofs.isRetired(report.reporter())
+                    && absences.counts(now, report) && proofs.verifies(report.reporter(),
+                            Reports.absenceDigest(cluster, report.node(), report.version()));
+            case DirectoryRecord.KeyInUse(Seal seal) -> now.hasNode(seal.node())
+                    && seal.signer().rank() > now.node(seal.node()).keyFloor()
+                    && proofs.verifies(seal, Reports.keyInUseDigest(cluster));
+            case DirectoryRecord.Endorsement _ -> false;
+            case DirectoryRecord.Certified(HeadCertificate signed) ->
+                signed.head().equals(heads.pendingAt(signed.head().version()))
+                        && signed.generation() == now.placement(Shards.DIRECTORY).settled()
+                        && proofs.checkCurrent(Shards.DIRECTORY, signed.generation(), signed.seals(),
+                                signed.head().digest(cluster)) == null;
+        };
+    }
+
+    /** Applies the records of one entry. */
+    void apply(List<DirectoryRecord> records, Proofs proofs, long index, long timeMillis) {
+        Topology before = topology;
+        records.forEach(record -> apply(record, proofs, index, timeMillis));
+        retirements.record(index, before, topology);
+        heads.reached(index, topology);
+    }
+
+    private void apply(DirectoryRecord record, Proofs proofs, long index, long timeMillis) {
+        if (record instanceof DirectoryRecord.Ordered signed) {
+            SignedCommand command = openIfValid(signed);
+            if (command != null && outcomes.get(command.id()) == null) {
+                outcomes.put(new Outcome(command.id(), index, command.actor(), command.timeMillis(), signed.authority(),
+                        command.summary(), accounts.nextShard(), carryOut(command, signed.authority(), index)));
+            }
+        } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
+            if (wants(record, proofs, index - 1)) {
+                heads.certify(signed);
+            }
+        } else if (wants(record, proofs, index - 1)) {
+            TopologyEdit edit = new TopologyEdit(topology, index);
+            if (record instanceof DirectoryRecord.Settled(Checkpoint checkpoint)) {
+                edit.settle(checkpoint.body().shard(), checkpoint.body().generation());
+            } else if (record instanceof DirectoryRecord.KeyInUse(Seal seal)) {
+                edit.raiseFloor(seal.node(), seal.signer().rank());
+            } else if (record instanceof DirectoryRecord.Absence report
+                    && absences.add(topology, report, index, timeMillis)) {
+                edit.vacate(report.node(), NodeState.ABSENT);
+            }
+            topology = edit.result();
+        }
+    }
+
+    /** Checks an order's signature and decodes it. */
+    SignedCommand open(DirectoryRecord.Ordered signed) {
+        Topology now = topology;
+        int epoch = signed.authority();
+        require(epoch < now.authorities().size() && now.authorities().get(epoch).key()
+                .signed(SignedCommand.digest(cluster, epoch, signed.body()), signed.signature()),
+                () -> "the order is not signed by an authority of this cluster");
+        require(epoch >= now.authorityFloor(), () -> "authority " + epoch
+                + " has been retired; use the file that `hawser keys rotate --authority` rewrote");
+        require(epoch >= orderFloor, () -> "authority " + epoch + " was reported stolen, and gives no more orders");
+        try {
+            return WireReader.whole(signed.body(), SignedCommand::read);
+        } catch (MalformedException e) {
+            throw new CommandRefusedException("the order does not decode: " + e.getMessage());
+        }
+    }
+
+    private @Nullable SignedCommand openIfValid(DirectoryRecord.Ordered signed) {
+        try {
+            return open(signed);
+        } catch (CommandRefusedException e) {
+            return null;
+        }
+    }
+
+    /** Returns why the order was refused, or null. */
+    private @Nullable String carryOut(SignedCommand command, int authority, long index) {
+        Accounts.Edit accounted = accounts.new Edit();
+        TopologyEdit placed = new TopologyEdit(topology, index);
+        try {
+            for (Change change : command.changes()) {
+                switch (change) {
+                    case Change.CreateTenant c -> accounted.create(c);
+                    case Change.SetQuota c -> accounted.setQuota(c.tenant(), c.bytesPerSecond());
+                    case Change.IssueCredential c -> accounted.issue(c.credential());
+                    case Change.RevokeCredential c -> accounted.revoke(c.id());
+                    case Change.AddNode c -> placed.add(c.node(), authority);
+                    case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
+                    case Change.RemoveNode c -> placed.remove(c);
+                    case Change.RestoreNode c -> placed.restore(c.node());
+                    case Change.IssueKey c -> placed.issue(c.key(), cluster);
+                    case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());
+                    case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);
+                    case Change.RetireAuthorities c -> placed.retireAuthorities(c.floor(), authority);
+                    case Change.EndOrders _ -> require(placed.result().authorities().size() > authority + 1,
+                            () -> "an authority cannot end its orders before it has a successor");
+                    case Change.Place c -> placed.place(c);
+                    case Change.Remark _ -> {
+                        // The order's outcome is its whole effect.
+                    }
+                }
+            }
+        } catch (CommandRefusedException refusal) {
+            return refusal.getMessage();
+        }
+        accounted.commit();
+        grants.add(index, command.changes());
+        if (command.changes().contains(new Change.EndOrders())) {
+            orderFloor = authority + 1;
+        }
+        topology = placed.result();
+        return null;
+    }
+}

@@ -1,0 +1,219 @@
+package dev.hawser.engine.directory;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.directory.Endorsements;
+import dev.hawser.directory.records.Reports;
+import dev.hawser.engine.liveness.Heartbeat;
+import dev.hawser.engine.loop.Flusher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.engine.requests.Appends;
+import dev.hawser.engine.requests.Pages;
+import dev.hawser.engine.requests.PendingAppend;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.DamagedException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
+ * On any other node, it passes reports towards that leader, so the leader needs no link to every node.
+ */
+public final class DirectoryWriter {
+    private static final int MAX_WAITING_REPORTS = 256;
+    private static final int MAX_REPORT_BYTES = 4096;
+    private static final int REPORTS_PER_PEER_PER_SECOND = 1024;
+    /** Keeps a run below the weight at which followers refuse it. */
+    private static final int MAX_BATCH_BYTES = 3 << 20;
+
+    private record Submitted(long index, Consumer<Reply> reply, long at) {}
+
+    private final Loop loop;
+    private final Flusher flusher;
+    private final ShardSet shards;
+    private final DirectorySync sync;
+    private final ReportRoutes routes;
+    private final Endorsements endorsements;
+    private final List<byte[]> reports = new ArrayList<>();
+    private final List<Submitted> unapplied = new ArrayList<>();
+    private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
+    /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
+    private final Set<List<Integer>> takenThisSecond = new HashSet<>();
+    private boolean publishing;
+    private long reportsDueAt;
+
+    public DirectoryWriter(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
+        this.loop = loop;
+        this.flusher = flusher;
+        this.shards = shards;
+        this.sync = sync;
+        routes = new ReportRoutes(loop, shards);
+        endorsements = new Endorsements(loop.directory);
+        reportsDueAt = loop.now();
+    }
+
+    public void report(byte[] record) {
+        relay(new Message.Report(Heartbeat.UNREACHABLE_HOPS, false, record));
+        if (routes.alsoByMap()) {
+            relay(new Message.Report(Heartbeat.UNREACHABLE_HOPS, true, record));
+        }
+    }
+
+    /** Checking a report costs the leader's loop up to a few signatures, so each peer gets a ration. */
+    public void onReport(int from, Message.Report report) {
+        if (reportsThisSecond.merge(from, 1, Integer::sum) <= REPORTS_PER_PEER_PER_SECOND) {
+            relay(report);
+        }
+    }
+
+    public void eachSecond() {
+        reportsThisSecond.clear();
+        takenThisSecond.clear();
+    }
+
+    /** Reports may be lost on the way: each sender repeats its own until the directory shows it. */
+    private void relay(Message.Report report) {
+        if (report.record().length > MAX_REPORT_BYTES) {
+            return;
+        }
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        if (shard != null && shard.replica.leads()) {
+            take(report.record());
+        } else if (report.hopsLeft() > 0) {
+            int next = report.byMap() ? routes.nextByMap() : routes.nextByHeartbeats();
+            if (next != 0) {
+                flusher.send(next, new Message.Report(Math.min(report.hopsLeft(), Heartbeat.UNREACHABLE_HOPS) - 1,
+                        report.byMap(), report.record()));
+            }
+        }
+    }
+
+    private void take(byte[] report) {
+        byte[] certificate = endorsements.add(report);
+        if (certificate != null && isNew(certificate)) {
+            // Clients wait for it before they use a new tenant or node, so it does not wait for company.
+            append(List.of(certificate), _ -> {});
+        } else if (isNew(report)) {
+            reports.add(report);
+        }
+        if (reports.size() == MAX_WAITING_REPORTS) {
+            appendReports();
+        }
+    }
+
+    private boolean isNew(byte[] record) {
+        List<Integer> subject = Reports.subjectOf(record);
+        return !takenThisSecond.contains(subject) && loop.directory.wantsReport(record) && takenThisSecond.add(subject);
+    }
+
+    private void appendReports() {
+        append(List.copyOf(reports), _ -> {});
+        reports.clear();
+        reportsDueAt = loop.now() + loop.settings.failureNanos() / 2;
+    }
+
+    /** Replies once the records are committed and applied here, with their directory index as the version. */
+    public void append(List<byte[]> records, Consumer<Reply> reply) {
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        if (shard == null) {
+            reply.accept(shards.misrouted(Shards.DIRECTORY));
+            return;
+        }
+        if (records.stream().mapToLong(record -> record.length).sum() > MAX_BATCH_BYTES) {
+            reply.accept(Reply.Failure.of(ErrorCode.TOO_LARGE, "an order takes at most " + MAX_BATCH_BYTES + " bytes"));
+            return;
+        }
+        RandomGenerator random = loop.platform.random();
+        List<Event> events = records.stream()
+                .map(record -> Event.binary(Long.toHexString(random.nextLong()), "", record)).toList();
+        UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "directory", Id128.random(random),
+                events);
+        Appends.of(shard).submit(new PendingAppend(loop, null, 0, answer -> {
+            if (answer instanceof Reply.Appended appended) {
+                long index = loop.store.findVersion(Shards.DIRECTORY, unsequenced.streamKey(), appended.version());
+                unapplied.add(new Submitted(index, reply, loop.now()));
+            } else {
+                reply.accept(answer);
+            }
+        }, unsequenced, Request.Append.ANY_VERSION, 0));
+    }
+
+    public void publish() {
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        long after = loop.directory.version();
+        if (publishing || shard == null || !shard.replica.leads() || shard.committed() <= after) {
+            return;
+        }
+        publishing = true;
+        long through = shard.committed();
+        loop.offload(() -> nextDelta(after, through), entries -> {
+            if (entries.isEmpty() || shard.isDropped()) {
+                publishing = false;
+                return;
+            }
+            shard.replica.checkpoint(entries.getLast().position(), checkpoint -> loop.later(() -> {
+                publishing = false;
+                if (checkpoint != null && sync.accept(List.of(new Delta(entries, checkpoint))) == null) {
+                    publish();
+                }
+            }));
+        });
+    }
+
+    /**
+     * A delta ends at its first batch of records. So every node checks it against the same keys and members, even if
+     * two leaders cut the log differently.
+     */
+    private List<Entry> nextDelta(long after, long through) {
+        List<Entry> entries = new ArrayList<>();
+        try {
+            for (long index = after + 1; index <= Math.min(through, after + Delta.MAX_ENTRIES / 16); index++) {
+                entries.add(Pages.entry(loop.store, Shards.DIRECTORY, index));
+                if (entries.getLast().body() instanceof EventBatch) {
+                    break;
+                }
+            }
+        } catch (DamagedException damage) {
+            shards.repairs.found(damage);
+        }
+        return entries;
+    }
+
+    public void answerApplied() {
+        unapplied.removeIf(submitted -> {
+            boolean applied = submitted.index <= loop.directory.version();
+            boolean late = loop.now() - submitted.at > shards.host.timing().patience();
+            if (applied || late) {
+                submitted.reply.accept(applied
+                        ? new Reply.Appended(submitted.index, "", 1)
+                        : Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the order is committed, and not yet in force"));
+            }
+            return applied || late;
+        });
+    }
+
+    /** Every node pays for every delta, so reports that come in a crowd share one. */
+    public void tick() {
+        if (!reports.isEmpty() && loop.now() - reportsDueAt >= 0) {
+            appendReports();
+        }
+        publish();
+        answerApplied();
+    }
+}

@@ -1,0 +1,44 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.consensus.Replica;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.stream.Collectors;
+
+/** Says in words why a replica is not serving, and what an operator can do. */
+public final class ReplicaDiagnosis {
+    private ReplicaDiagnosis() {}
+
+    public static String name(int shard) {
+        return shard == Shards.DIRECTORY ? "the directory" : "shard " + shard;
+    }
+
+    /** Empty if the replica is sure and led. */
+    public static String of(Replica replica, FailureDetector failureDetector) {
+        RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
+        String name = name(replica.shard());
+        if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
+            return recoveryStatus == RecoveryStatus.RECOVERED ? "" : "this node is still catching up on " + name;
+        }
+        Configuration configuration = replica.log().configuration();
+        String missing = configuration.members().stream().map(Configuration.Member::node)
+                .filter(node -> configuration.isVoter(node) && !failureDetector.reachable(node))
+                .map(node -> "node " + node)
+                .collect(Collectors.joining(", "));
+        if (!replica.reachesMajority()) {
+            return name + " has no majority here: cannot reach " + missing;
+        }
+        if (!missing.isEmpty() && recoveryStatus != RecoveryStatus.RECOVERED) {
+            return name + " waits for " + missing + ", because members that restarted cannot tell whether their "
+                    + "disks are current. Start it; or, if no disk was restored from a copy, run `hawser node vouch N`"
+                    + " for each running member";
+        }
+        if (recoveryStatus == RecoveryStatus.EMPTY) {
+            return name + " has no leader, and this node has lost its copy. If a majority has, the shard stays down "
+                    + "until you accept the loss with `hawser node vouch N --accept-loss`";
+        }
+        return name + " is electing a leader" + (missing.isEmpty() ? "" : " without " + missing);
+    }
+}

@@ -1,0 +1,278 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.engine.flow.Admission;
+import dev.hawser.engine.flow.ConcurrencyLimit;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.ShardTask;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client's request on the thread that brought it: credential, limits, route and load. */
+public final class RequestHandler {
+    static final Reply.Failure UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
+            "the credential is not known to this cluster, or has been revoked");
+    /** The same whether or not the tenant exists. */
+    private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,
+            "the credential does not allow this on that tenant, or there is no such tenant");
+    private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
+            "this node has too much in flight; slow down and retry");
+    private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node's disk has stopped; ask another member");
+    private static final int MAX_DOUBTS = 1024;
+
+    private final Loop loop;
+    private final ShardSet shards;
+    private final Directory directory;
+    private final DirectoryFreshness freshness;
+    private final Reads reads;
+    private final Admission appending;
+    private final AtomicInteger doubts = new AtomicInteger();
+    /** Whether the disk has lately finished nothing, which overload alone does not cause. */
+    private volatile boolean diskStill;
+
+    public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness) {
+        this.loop = loop;
+        this.shards = shards;
+        directory = loop.directory;
+        this.freshness = freshness;
+        reads = new Reads(shards);
+        appending = new Admission(shards.concurrencyLimit.limit(loop.now(), 0), ConcurrencyLimit.ASSURED_BYTES);
+    }
+
+    public void tick(boolean diskStill) {
+        this.diskStill = diskStill;
+        appending.limitTo(shards.concurrencyLimit.limit(loop.now(), appending.used()));
+        freshness.review();
+    }
+
+    public boolean isCurrent() {
+        return freshness.trouble() == null;
+    }
+
+    public void handle(Request request, Reservation reservation, Consumer<Reply> client) {
+        Consumer<Reply> reply = new Answer(client);
+        try {
+            handle(request, reservation, false, reply);
+        } catch (RuntimeException | InternalError unexpected) {
+            Reply.Failure refusal = loop.requestFailed(unexpected);
+            // A mapping's fault is thrown some time after the access, so an append may be on its way by then.
+            reply.accept(request instanceof Request.Append
+                    ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
+                    : refusal);
+        }
+    }
+
+    /** Passes on the first reply to a request, and counts it if it is a refusal. */
+    private final class Answer extends AtomicBoolean implements Consumer<Reply> {
+        private final Consumer<Reply> client;
+
+        Answer(Consumer<Reply> client) {
+            this.client = client;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            if (compareAndSet(false, true)) {
+                if (reply instanceof Reply.Failure failure) {
+                    loop.counters.countRefusal(failure.code());
+                }
+                client.accept(reply);
+            }
+        }
+    }
+
+    private void handle(Request request, Reservation reservation, boolean waited, Consumer<Reply> reply) {
+        String trouble = freshness.trouble();
+        if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
+            reply.accept(answerKeyless(request, trouble));
+            return;
+        }
+        long version = directory.version();
+        Credential credential = directory.authenticate(request.key());
+        if (trouble != null) {
+            reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    credential == null ? "this node is starting, or is cut off" : trouble));
+            return;
+        }
+        if (credential == null) {
+            if (Directory.notBefore(request.key()) > version) {
+                retryAfterDirectorySync(request, reservation, waited, UNAUTHENTICATED, reply);
+            } else {
+                reply.accept(UNAUTHENTICATED);
+            }
+            return;
+        }
+        String name = switch (request) {
+            case Request.Append append -> append.tenant();
+            case Request.Read read -> read.tenant();
+            case Request.Locate locate -> locate.tenant();
+            case Request.Feed feed -> feed.tenant();
+            case Request.Routes _,Request.Keyless _,Request.Call _ -> null;
+        };
+        Tenant tenant = name == null ? null : directory.tenant(name);
+        if (!allows(credential, request)) {
+            reply.accept(FORBIDDEN);
+        } else if (name != null && tenant == null) {
+            retryAfterDirectorySync(request, reservation, waited, FORBIDDEN, reply);
+        } else {
+            Reply immediate = enter(request, reservation, tenant, version, reply);
+            if (immediate != null) {
+                reply.accept(immediate);
+            }
+        }
+    }
+
+    /** A proof holds whoever gives it, and nobody takes routes for more than hints. A confirmation must be current. */
+    private Reply answerKeyless(Request request, @Nullable String trouble) {
+        return switch (request) {
+            case Request.ProveRoutes(long knownMap) -> directory.prover().routes(knownMap);
+            case Request.Confirm(long knownMap) ->
+                trouble == null
+                        ? directory.prover().confirm(knownMap)
+                        : Reply.Failure.of(ErrorCode.UNAVAILABLE, trouble);
+            default -> directory.routes();
+        };
+    }
+
+    private static boolean allows(Credential credential, Request request) {
+        return switch (request) {
+            case Request.Append append -> credential.mayWrite(append.tenant());
+            case Request.Read read -> credential.mayRead(read.tenant());
+            case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
+            case Request.Feed feed ->
+                feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
+            case Request.Routes _,Request.Keyless _ -> true;
+            case Request.Call _ -> false;
+        };
+    }
+
+    /** What is missing may be a moment old and still on its way here, so look once more before refusing. */
+    private void retryAfterDirectorySync(Request request, Reservation reservation, boolean waited,
+            Reply.Failure refusal,
+            Consumer<Reply> reply) {
+        if (waited) {
+            reply.accept(freshness.isBehindPeers()
+                    ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
+                    : refusal);
+        } else if (doubts.incrementAndGet() > MAX_DOUBTS) {
+            doubts.decrementAndGet();
+            reply.accept(OVERLOADED);
+        } else {
+            Runnable again = () -> {
+                doubts.decrementAndGet();
+                handle(request, reservation, true, reply);
+            };
+            loop.post(() -> shards.waits.until(loop.now() + loop.settings.failureNanos() / 3, again, again));
+        }
+    }
+
+    /** Returns the reply if there is one at once. */
+    private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, long version,
+            Consumer<Reply> reply) {
+        return switch (request) {
+            case Request.Append append -> append(append, Objects.requireNonNull(tenant), version, reply);
+            case Request.Read read -> read(read, Objects.requireNonNull(tenant),
+                    new PendingRead(directory, read.key(), version, reservation, reply));
+            case Request.Feed feed ->
+                feed(feed, tenant, new PendingRead(directory, feed.key(), version, reservation, reply));
+            case Request.Locate locate ->
+                directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
+            case Request.Routes _,Request.Keyless _,Request.Call _ -> directory.routes();
+        };
+    }
+
+    private @Nullable Reply append(Request.Append append, Tenant tenant, long version, Consumer<Reply> reply) {
+        Reply.Failure problem = Limits.check(append);
+        if (problem != null) {
+            return problem;
+        }
+        int id = tenant.shards().shardOf(append.stream());
+        HostedShard shard = shards.get(id);
+        if (shard == null) {
+            return shards.misrouted(id);
+        }
+        Reply.Failure elsewhere = shard.redirection();
+        if (elsewhere != null) {
+            return elsewhere;
+        }
+        boolean full = loop.store.backlogBytes() > loop.settings.queueBytes();
+        if (full && diskStill) {
+            // Not "overloaded", which clients do not retry: this node is about to lose its shards, or has.
+            return DISK_STUCK;
+        }
+        long bytes = 0;
+        for (Event event : append.events()) {
+            bytes += 256 + event.data().length;
+        }
+        long cost = bytes;
+        if (full || !appending.enter(tenant.id(), cost)) {
+            return OVERLOADED;
+        }
+        UnsequencedAppend unsequenced = new UnsequencedAppend(tenant.id(), tenant.name(), append.stream(),
+                Id128.random(loop.platform.random()),
+                append.events());
+        PendingAppend pending = new PendingAppend(loop, append.key(), version, answer -> {
+            appending.leave(tenant.id(), cost);
+            reply.accept(answer);
+        }, unsequenced, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
+        try {
+            pending.precedents = AppendLookup.ahead(loop.store, shard, unsequenced);
+        } catch (RuntimeException | InternalError unexpected) {
+            pending.answer(loop.requestFailed(unexpected));
+            return null;
+        }
+        loop.post(ShardTask.forAppend(id, pending, unsequenced,
+                () -> shards.fairQueue.submit(unsequenced.tenantId(), () -> Appends.of(shard).submit(pending))));
+        return null;
+    }
+
+    private @Nullable Reply read(Request.Read read, Tenant tenant, PendingRead pending) {
+        String problem = Limits.nameProblem("stream name", read.stream());
+        if (problem != null || read.limit() < 1 || read.limit() > Limits.PAGE_EVENTS) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST,
+                    problem != null ? problem : "the limit must be from 1 to " + Limits.PAGE_EVENTS);
+        }
+        Token token = read.token() == null ? null : Token.decode(read.token(), loop.cluster(), tenant.id());
+        if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
+            return Pages.BAD_TOKEN;
+        }
+        return startRead(tenant.shards().shardOf(read.stream()),
+                shard -> reads.read(shard, pending, read, tenant, token));
+    }
+
+    private @Nullable Reply feed(Request.Feed feed, @Nullable Tenant tenant, PendingRead pending) {
+        if (tenant == null ? feed.shard() >= directory.shardCount() : !tenant.shards().contains(feed.shard())) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not part of this feed");
+        }
+        if (feed.limit() > Limits.PAGE_EVENTS) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
+        }
+        return startRead(feed.shard(), shard -> reads.feed(shard, pending, feed, tenant));
+    }
+
+    private @Nullable Reply startRead(int id, Consumer<HostedShard> start) {
+        HostedShard shard = shards.get(id);
+        if (shard == null) {
+            return shards.misrouted(id);
+        }
+        start.accept(shard);
+        return null;
+    }
+}

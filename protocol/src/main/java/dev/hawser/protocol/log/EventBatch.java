@@ -1,0 +1,50 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.api.StoredEvent;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+
+/** One append: events of one stream, with consecutive versions from {@code firstVersion}. */
+public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend unsequenced) implements Body {
+    public long lastVersion() {
+        return firstVersion + unsequenced.eventKeys().size() - 1;
+    }
+
+    /** The event with the given version, as a client sees it. */
+    public StoredEvent stored(long version, long index) {
+        return new StoredEvent(unsequenced.tenant(), unsequenced.stream(), version, index, timeMillis,
+                unsequenced.events().get((int) (version - firstVersion)));
+    }
+
+    @Override
+    public Hash digest() {
+        return Sha256.of(unsequenced.writeNames(Domain.BODY.begin().number(firstVersion).number(timeMillis))
+                .list(unsequenced.eventDigests(), Hash::write));
+    }
+
+    @Override
+    public Id128 owner() {
+        return unsequenced.tenantId();
+    }
+
+    @Override
+    public int weight() {
+        return unsequenced.weight();
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        unsequenced.write(out.bool(false).number(firstVersion).number(timeMillis));
+    }
+
+    static EventBatch read(WireReader in) {
+        EventBatch eventBatch = new EventBatch(in.number(), in.number(), UnsequencedAppend.read(in));
+        WireReader.require(eventBatch.firstVersion >= 1 && eventBatch.lastVersion() < WireReader.MAX_NUMBER,
+                "bad version");
+        return eventBatch;
+    }
+}

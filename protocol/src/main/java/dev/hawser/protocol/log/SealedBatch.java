@@ -1,0 +1,56 @@
+package dev.hawser.protocol.log;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
+ * A run is sent, stored and dropped whole. A {@link ControlEntry} entry is always alone in its run.
+ */
+public record SealedBatch(List<Entry> entries, Seal seal) {
+    public static final int MAX_ENTRIES = 4096;
+    /** Above the largest append or order, and small enough that any run fits a frame after a full catch-up batch. */
+    public static final int MAX_WEIGHT = 7 << 19;
+
+    public Entry first() {
+        return entries.get(0);
+    }
+
+    public Entry last() {
+        return entries.get(entries.size() - 1);
+    }
+
+    public int shard() {
+        return first().shard();
+    }
+
+    public SignedHead signedHead() {
+        return new SignedHead(last().header(), seal);
+    }
+
+    public int weight() {
+        int weight = 400;
+        for (Entry entry : entries) {
+            weight += entry.body().weight();
+        }
+        return weight;
+    }
+
+    public void write(WireWriter out) {
+        seal.write(out.list(entries, Entry::write));
+    }
+
+    public static SealedBatch read(Hash cluster, WireReader in) {
+        return read(in, from -> Entry.read(cluster, from));
+    }
+
+    public static SealedBatch read(WireReader in, Function<WireReader, Entry> entries) {
+        SealedBatch batch = new SealedBatch(in.list(MAX_ENTRIES, entries), Seal.read(in));
+        WireReader.require(!batch.entries.isEmpty(), "empty run");
+        return batch;
+    }
+}

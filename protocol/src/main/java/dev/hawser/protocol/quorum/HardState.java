@@ -1,0 +1,39 @@
+package dev.hawser.protocol.quorum;
+
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica must remember besides its log.
+ *
+ * @param proof the proof of its term, or null in term 0
+ * @param votedFor whom it voted for in that term, or 0
+ * @param blank whether it has lost data and not yet caught up
+ */
+public record HardState(@Nullable ElectionCertificate proof, int votedFor, boolean blank) {
+    /** For a replica made with its shard, which has nothing to have lost. */
+    public static final HardState FOUNDING = new HardState(null, 0, false);
+    public static final HardState BLANK = new HardState(null, 0, true);
+
+    public long term() {
+        return proof == null ? 0 : proof.ballot().term();
+    }
+
+    /** The proven leader of the term, or 0. */
+    public int leader() {
+        return proof != null && !proof.ballot().preVote() ? proof.ballot().candidate() : 0;
+    }
+
+    public HardState withBlank(boolean lostData) {
+        return new HardState(proof, votedFor, lostData);
+    }
+
+    public void write(WireWriter out) {
+        out.optional(proof, ElectionCertificate::write).number(votedFor).bool(blank);
+    }
+
+    public static HardState read(WireReader in) {
+        return new HardState(in.optional(ElectionCertificate::read), in.smallNumber(), in.bool());
+    }
+}

@@ -1,0 +1,142 @@
+package dev.hawser.storage.impl;
+
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.catalog.BatchCodec;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.Index;
+import dev.hawser.storage.index.IndexDamagedException;
+import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The store's read side, which is safe from any thread. */
+final class StoreReader {
+    private final Catalog catalog;
+    private final Index index;
+    private final LogReader log;
+    private final Consumer<IndexDamagedException> onIndexDamaged;
+
+    StoreReader(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged) {
+        this.catalog = catalog;
+        this.index = index;
+        this.log = log;
+        this.onIndexDamaged = onIndexDamaged;
+    }
+
+    /** Asks the index about a shard, or gives {@code absent} if there is no such replica. */
+    private <T extends @Nullable Object> T ask(int shard, T absent, Function<StoredReplica, T> question) {
+        StoredReplica replica = catalog.replica(shard);
+        try {
+            return replica == null ? absent : question.apply(replica);
+        } catch (IndexDamagedException e) {
+            throw damaged(shard, e);
+        } catch (InternalError e) {
+            throw damaged(shard, new IndexDamagedException(e));
+        }
+    }
+
+    private DamagedException damaged(int shard, IndexDamagedException cause) {
+        onIndexDamaged.accept(cause);
+        return new DamagedException(shard, 0);
+    }
+
+    @Nullable
+    Location locate(int shard, long entry) {
+        return this.<@Nullable Location>ask(shard, null, replica -> replica.locate(entry, index));
+    }
+
+    Store.Head head(int shard, Id128 stream) {
+        return ask(shard, new Store.Head(0, 0), replica -> index.head(replica.incarnation, stream));
+    }
+
+    long findVersion(int shard, Id128 stream, long version) {
+        return ask(shard, 0L, replica -> index.findVersion(replica.incarnation, stream, version));
+    }
+
+    long findEvent(int shard, Id128 event) {
+        return ask(shard, 0L, replica -> index.findEvent(replica.incarnation, event));
+    }
+
+    /** Reads just this entry of its run. Decoding computes its hash, which must be the one indexed. */
+    @Nullable
+    Entry entry(int shard, long number) {
+        return this.<Entry>read(shard, number, location -> {
+            ByteBuffer bytes = log.part(location.address(), location.offset(), location.length());
+            try {
+                Entry entry = bytes == null ? null : Entry.read(catalog.cluster, new WireReader(bytes));
+                return entry != null && entry.position().equals(location.position()) ? entry : null;
+            } catch (MalformedException e) {
+                return null;
+            }
+        });
+    }
+
+    @Nullable
+    SealedBatch run(int shard, long number) {
+        return this.<SealedBatch>read(shard, number, location -> {
+            LogRecord record = log.record(location.address());
+            if (record == null || record.kind() != LogRecord.Kind.RUN) {
+                return null;
+            }
+            SealedBatch batch = BatchCodec.decode(catalog.cluster, record).batch();
+            return batch.entries().stream().anyMatch(entry -> entry.position().equals(location.position()))
+                    ? batch
+                    : null;
+        });
+    }
+
+    private <T> @Nullable T read(int shard, long number, Function<Location, @Nullable T> checkedRead) {
+        for (Location location = locate(shard, number); location != null;) {
+            T value = checkedRead.apply(location);
+            if (value != null) {
+                return value;
+            }
+            // The entry may have been replaced or dropped meanwhile, and its space given back.
+            Location now = locate(shard, number);
+            if (location.equals(now)) {
+                throw new DamagedException(shard, number);
+            }
+            location = now;
+        }
+        return null;
+    }
+
+    byte @Nullable [] directoryRecord(int number) {
+        LogRecord record = log.record(catalog.directoryRecordAddress(number));
+        return record == null ? null : new WireReader(record.body()).bytes();
+    }
+
+    /** Where the run that has exactly these entries is stored, if there is one. */
+    Log.@Nullable Place placeOf(SealedBatch batch) {
+        Location first = locate(batch.shard(), batch.first().index());
+        long address = first == null ? StoredReplica.NOWHERE : first.address();
+        long next = batch.first().index();
+        int bytes = 0;
+        for (Entry entry : batch.entries()) {
+            Location stored = locate(batch.shard(), next++);
+            if (stored == null || stored.address() != address || !stored.position().equals(entry.position())) {
+                return null;
+            }
+            bytes = stored.offset() + stored.length();
+        }
+        for (long neighbour : new long[]{batch.first().index() - 1, next}) {
+            Location stored = locate(batch.shard(), neighbour);
+            if (stored != null && stored.address() == address) {
+                return null;
+            }
+        }
+        return new Log.Place(address, bytes);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.hawser.storage.log;
+
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A witness outside the log to how far the log was durable, so that a lost end does not pass for a torn write. Its two
+ * slots are written in turn, and the higher one counts.
+ *
+ * <p>Every release reads both slots before anything else, so one slot in a newer format makes an older release refuse the
+ * folder. The first {@link #advance} writes that slot, before the log is written to.
+ */
+final class DurableMark {
+    static final String FILE = "anchor";
+    private static final Comparator<FileHeader> AGE = Comparator.comparingLong(FileHeader::end)
+            .thenComparingInt(FileHeader::format);
+
+    private final Disk disk;
+    private @Nullable FileHeader newest;
+    private int nextSlot;
+
+    DurableMark(Disk disk, boolean exists) throws IOException {
+        this.disk = disk;
+        for (int slot = 0; exists && slot < 2; slot++) {
+            FileHeader fileHeader = FileHeader.read(disk, FILE, (long) slot * disk.blockBytes());
+            if (fileHeader != null && (newest == null || AGE.compare(fileHeader, newest) > 0)) {
+                newest = fileHeader;
+                nextSlot = 1 - slot;
+            }
+        }
+    }
+
+    /** Null if the file is missing or both slots are damaged. */
+    @Nullable
+    FolderIdentity identity() {
+        return newest == null ? null : newest.identity();
+    }
+
+    long durable() {
+        return newest == null ? 0 : newest.end();
+    }
+
+    void advance(FolderIdentity identity, long durable) throws IOException {
+        if (newest != null && durable <= newest.end() && newest.format() == FileHeader.FORMAT) {
+            return;
+        }
+        int block = disk.blockBytes();
+        FileHeader fileHeader = new FileHeader(identity, 2L * block, Math.max(durable, durable()), 0);
+        ByteBuffer slots = ByteBuffer.allocate(2 * block);
+        fileHeader.writeTo(slots);
+        if (newest == null) {
+            fileHeader.writeTo(slots.slice(block, block));
+            WholeFiles.replace(disk, FILE, slots.array());
+        } else {
+            try (Disk.Output out = disk.open(FILE, Disk.Access.CACHED)) {
+                out.write((long) nextSlot * block, slots.limit(block));
+                out.sync();
+            }
+            nextSlot = 1 - nextSlot;
+        }
+        newest = fileHeader;
+    }
+}

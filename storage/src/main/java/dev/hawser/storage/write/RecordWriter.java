@@ -1,0 +1,170 @@
+package dev.hawser.storage.write;
+
+import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.catalog.BatchCodec;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.Indexer;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.log.Patches;
+import dev.hawser.storage.maintenance.Background;
+import dev.hawser.storage.recovery.Recovery;
+import dev.hawser.wire.WireWriter;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns writes into log records, and keeps the catalog and the memtable in step. {@link WriteQueue} calls it, in turn.
+ */
+public final class RecordWriter {
+    private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
+
+    private final Log log;
+    private final Patches patches;
+    private final Catalog catalog;
+    private final Indexer indexer;
+    private final Background background;
+    private final StoreSettings settings;
+    private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
+    private WireWriter scratch = new WireWriter();
+    private long frozenAt;
+
+    public RecordWriter(Log log, Patches patches, Recovery recovered, Background background, StoreSettings settings) {
+        this.log = log;
+        this.patches = patches;
+        this.background = background;
+        this.settings = settings;
+        catalog = recovered.catalog();
+        indexer = recovered.indexer();
+        frozenAt = indexer.manifestAddress();
+    }
+
+    /** Makes durable what the start has found. */
+    public void open(Recovery recovered) {
+        if (!recovered.holes().ranges().isEmpty()) {
+            recovered.holes().write(begin());
+            log.append(scratch, LogRecord.Kind.LOSS, 0, 0, 0);
+        }
+        log.flushHere();
+        if (recovered.needsManifest()) {
+            freeze(null);
+        }
+    }
+
+    public void append(SealedBatch batch) {
+        if (log.tail() - frozenAt >= settings.replayBytes()) {
+            freeze(null);
+        }
+        StoredReplica replica = catalog.findOrCreate(batch.shard());
+        Invariant.check(replica.canTake(batch.first()), "a run follows the commit or an uncommitted run");
+        int[] offsets = BatchCodec.encode(batch, scratch);
+        replica.loggedCommit = replica.committed().index();
+        Log.Place place = log.appendBatch(scratch, scratch.size() - offsets[batch.entries().size()], replica.shard,
+                replica.incarnation, replica.loggedCommit);
+        catalog.add(replica, BatchSummary.of(batch, place, offsets), place.address() + place.bytes());
+    }
+
+    public void save(int shard, HardState hardState) {
+        StoredReplica replica = catalog.findOrCreate(shard);
+        hardState.write(begin());
+        replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, 0));
+    }
+
+    public void commit(int shard, long index) {
+        StoredReplica replica = catalog.replica(shard);
+        if (replica != null) {
+            replica.commit(index, indexBatch);
+        }
+        Invariant.check(index <= (replica == null ? 0 : replica.committed().index()), "a commit is the end of a run");
+    }
+
+    private void index(StoredReplica replica, BatchSummary batch) {
+        if (!indexer.index.hasRoomFor(batch)) {
+            freeze(batch);
+        }
+        indexer.index.add(replica.incarnation, batch);
+        background.onIndexed(batch);
+    }
+
+    /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
+    private void freeze(@Nullable BatchSummary next) {
+        frozenAt = log.boundary();
+        indexer.freeze(next, catalog.image(frozenAt));
+        log.flush();
+        background.wake();
+    }
+
+    public void drop(int shard) {
+        StoredReplica replica = catalog.replica(shard);
+        if (replica != null) {
+            begin();
+            append(LogRecord.Kind.DROP, replica, 0);
+            catalog.drop(shard);
+        }
+    }
+
+    public void addDirectoryRecord(byte[] directoryRecord) {
+        int number = catalog.directoryRecordCount();
+        catalog.putDirectoryRecord(number,
+                log.append(begin().bytes(directoryRecord), LogRecord.Kind.NOTE, 0, 0, number));
+    }
+
+    /** Puts a good copy in place of a stored run. It touches no log, so it need not wait its turn. */
+    public void patch(Log.Place place, SealedBatch batch) {
+        WireWriter out = new WireWriter();
+        BatchCodec.encode(batch, out);
+        int incarnation = Objects.requireNonNull(catalog.replica(batch.shard())).incarnation;
+        LogRecord.finish(out, place.address(), LogRecord.Kind.RUN, batch.shard(), incarnation, 0);
+        patches.add(place, out);
+        background.wake();
+    }
+
+    public void tick() {
+        for (StoredReplica replica : catalog.replicas()) {
+            // A busy shard's next run carries its commit, so only one that has waited a whole tick needs a record.
+            if (replica.loggedCommit < replica.commitAtLastTick) {
+                logCommit(replica);
+            }
+            replica.commitAtLastTick = replica.committed().index();
+        }
+        if (background.compactor.takeManifestRequest() || log.tail() - frozenAt >= settings.replayBytes()) {
+            freeze(null);
+        }
+        if (scratch.array().length > MOST_KEPT_SCRATCH_BYTES) {
+            scratch = new WireWriter();
+        }
+        log.tick();
+        background.tick();
+    }
+
+    /** Records every commit that the log lacks. */
+    public void logCommits() {
+        for (StoredReplica replica : catalog.replicas()) {
+            if (replica.loggedCommit < replica.committed().index()) {
+                logCommit(replica);
+            }
+        }
+    }
+
+    private void logCommit(StoredReplica replica) {
+        Position committed = replica.committed();
+        committed.hash().write(begin());
+        append(LogRecord.Kind.COMMIT, replica, committed.index());
+        replica.loggedCommit = committed.index();
+    }
+
+    private WireWriter begin() {
+        return LogRecord.begin(scratch);
+    }
+
+    private long append(LogRecord.Kind kind, StoredReplica replica, long number) {
+        return log.append(scratch, kind, replica.shard, replica.incarnation, number);
+    }
+}

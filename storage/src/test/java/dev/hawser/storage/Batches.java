@@ -1,0 +1,101 @@
+package dev.hawser.storage;
+
+import dev.hawser.api.Event;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Body;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Electorate;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds runs that link. The store checks no signature, so their seals are any from two flushes. */
+final class Batches {
+    static final Hash CLUSTER = new Hash(1, 2, 3, 4);
+    static final Id128 TENANT = new Id128(77, 78);
+    private static final List<Seal> SEALS = Stream.concat(flush(1).stream(), flush(2).stream()).toList();
+
+    private final SplittableRandom random;
+    private long nextEventId;
+
+    Batches(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    private static List<Seal> flush(int number) {
+        SigningKey key = SigningKey.fromSeed(new byte[32]);
+        Signer signer = new Signer(CLUSTER, KeyCertificate.issue(CLUSTER, key, 1, 1, key.publicKey()), key);
+        return signer.seal(IntStream.range(0, 32).mapToObj(leaf -> new Hash(leaf, -number, -2, -3)).toList());
+    }
+
+    static Position origin(int shard) {
+        return Position.origin(CLUSTER, shard);
+    }
+
+    static Id128 streamKey(String stream) {
+        return UnsequencedAppend.streamKey(TENANT, stream);
+    }
+
+    static HardState hardState(int shard, long term, int votedFor) {
+        return new HardState(proof(shard, term), votedFor, false);
+    }
+
+    private static ElectionCertificate proof(int shard, long term) {
+        return new ElectionCertificate(new Ballot(shard, term, false, 1, 1, origin(shard), new Electorate(0, 0)),
+                List.of());
+    }
+
+    static SealedBatch control(int shard, long term, Position after) {
+        return of(shard, term, after,
+                List.of(new ControlEntry(Configuration.founding(List.of(1, 2, 3)), 0, proof(shard, term))));
+    }
+
+    EventBatch eventBatch(String stream, long firstVersion, int events, int bytes) {
+        List<Event> list = new ArrayList<>();
+        for (int i = 0; i < events; i++) {
+            byte[] data = new byte[bytes];
+            random.nextBytes(data);
+            list.add(Event.binary("event-" + nextEventId++, "", data));
+        }
+        return new EventBatch(firstVersion, 0,
+                new UnsequencedAppend(TENANT, "tenant", stream, Id128.random(random), list));
+    }
+
+    /** One event of the stream "s", whose versions are the shard's indexes. */
+    SealedBatch next(int shard, Position after, int bytes) {
+        return of(shard, Math.max(1, after.term()), after, List.of(eventBatch("s", after.index() + 1, 1, bytes)));
+    }
+
+    static SealedBatch of(int shard, long term, Position after, List<? extends Body> bodies) {
+        List<Entry> entries = new ArrayList<>();
+        Position last = after;
+        for (Body body : bodies) {
+            entries.add(new Entry(CLUSTER, shard, term, last.index() + 1, last.hash(), body));
+            last = entries.getLast().position();
+        }
+        return new SealedBatch(entries, SEALS.get(Math.floorMod(last.hash().a(), SEALS.size())));
+    }
+
+    static byte[] bytes(SealedBatch batch) {
+        WireWriter out = new WireWriter();
+        batch.write(out);
+        return out.toBytes();
+    }
+}
