@@ -1,6 +1,8 @@
 package dev.hawser.admin;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
@@ -17,8 +19,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The calling side of {@code AdminOperations}. It works over any client that has an admin credential. */
 public final class AdminClient {
@@ -65,7 +69,7 @@ public final class AdminClient {
 
     /** For polling: it asks each node once, and fetches the directory only if that has changed since {@code known}. */
     public CompletableFuture<ClusterStatus> statusAfter(DirectoryView known) {
-        return new DirectoryPoll(this).take(known, Set.of()).thenCompose(poll -> statusAt(poll.view()));
+        return new DirectoryPoll(this).take(known).thenCompose(poll -> statusAt(poll.view()));
     }
 
     /** Asks the nodes that this directory names. */
@@ -99,9 +103,19 @@ public final class AdminClient {
         return client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
     }
 
-    /** The latest directory that two nodes give, or failing that one. It needs no quorum. */
+    /** As of the latest routes that have been proved to the client. */
+    public DirectoryQuorum quorum() {
+        return new DirectoryQuorum(client.directoryMembers());
+    }
+
+    /** Tries briefly to get later routes, as the directory may have moved. */
+    public void refreshQuorum() {
+        client.withTimeout(PATIENCE).routesAsync().handle((_, _) -> true).join();
+    }
+
+    /** The directory that a majority of its members give, or failing that the best that can be had. */
     public CompletableFuture<DirectoryView> directory() {
-        return new DirectoryPoll(this).take(null, Set.of()).thenApply(DirectoryPoll.Result::view);
+        return new DirectoryPoll(this).take(null).thenApply(DirectoryPoll.Result::view);
     }
 
     /** At one node, or with 0 at any. */
@@ -125,9 +139,18 @@ public final class AdminClient {
         client.call(0, ORDER, record);
     }
 
-    /** Submits a small order with no credential, as a locked-out operator must, and returns its index. */
-    public long readmit(byte[] record) {
-        return WireReader.leading(client.withKey("").call(0, READMIT, record), WireReader::number);
+    /** Offers a small order with no credential, as a locked-out operator must. False is a refusal of its authority. */
+    public CompletableFuture<Answers<Boolean>> readmit(Collection<Integer> nodes, byte[] record) {
+        HawserClient keyless = patientFor(nodes).withKey("");
+        return Answers.of(nodes,
+                node -> keyless.callAsync(node, READMIT, record).handle((_, failure) -> !isForbidden(failure)));
+    }
+
+    private static boolean isForbidden(@Nullable Throwable failure) {
+        return (failure instanceof CompletionException
+                ? failure.getCause()
+                : failure) instanceof HawserException refusal
+                && refusal.code() == ErrorCode.FORBIDDEN;
     }
 
     /** Submits an order at each of these nodes, of which only the directory's leader will take it. */

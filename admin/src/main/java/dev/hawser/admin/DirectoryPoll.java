@@ -11,55 +11,56 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the latest directory that two nodes give. Its proof is the directory's whole log, which is too long for a
- * command to replay, so a second witness stands in for it. The lower of their versions counts.
+ * Finds the directory as a majority of its members give it, at a version that a majority has reached. Its proof is the
+ * directory's whole log, which is too long for a command to replay.
  */
 public record DirectoryPoll(AdminClient calls) {
     private static final int LEAST_WITNESSES = 5;
-    /** How long a node that may be ahead is waited for, once two others agree. */
+    /** How long a node that may be ahead is waited for, once a majority agrees. */
     private static final Duration GRACE = Duration.ofMillis(250);
 
     /**
-     * What a poll found. If no two nodes agree, {@code view} is the newest that one gave.
+     * What a poll found. Unless it is {@code confirmed} by a majority, {@code view} is the newest that two nodes gave, or
+     * else one.
      *
      * @param agreeing the nodes that have this topology, the most advanced first
      */
-    public record Result(DirectoryView view, List<Integer> agreeing, Set<Integer> answering) {
-        public boolean confirmed() {
-            return agreeing.size() >= 2;
-        }
-    }
+    public record Result(DirectoryView view, boolean confirmed, List<Integer> agreeing, Set<Integer> answering) {}
 
     /** Whom to ask about the directory: its members, who hear first, and other nodes if those are few. */
-    public static List<Integer> witnesses(Topology topology) {
+    private static List<Integer> witnesses(Topology topology) {
         List<Integer> hosts = topology.placement(Shards.DIRECTORY).hosts();
         return Stream.concat(hosts.stream(), topology.members().stream().map(NodeEntry::id)).distinct()
                 .filter(node -> topology.hasNode(node) && !topology.node(node).removed())
                 .limit(Math.max(LEAST_WITNESSES, hosts.size())).toList();
     }
 
-    /** Fetches the directory only if it differs from {@code known}. It asks {@code others} besides the usual nodes. */
-    public CompletableFuture<Result> take(@Nullable DirectoryView known, Set<Integer> others) {
+    /** Fetches the directory only if it differs from {@code known}. */
+    public CompletableFuture<Result> take(@Nullable DirectoryView known) {
         if (known == null) {
-            return calls.directoryAt(0).thenCompose(first -> compare(first, others));
+            return calls.directoryAt(0).thenCompose(first -> compare(first));
         }
-        return compare(known, others).thenCompose(
+        return compare(known).thenCompose(
                 result -> result.answering().isEmpty()
-                        ? take(null, others)
+                        ? take(null)
                         : CompletableFuture.completedFuture(result));
     }
 
-    private CompletableFuture<Result> compare(DirectoryView held, Set<Integer> others) {
-        Set<Integer> asked = new TreeSet<>(others);
+    private CompletableFuture<Result> compare(DirectoryView held) {
+        DirectoryQuorum quorum = calls.quorum();
+        Set<Integer> asked = new TreeSet<>(quorum.members());
         asked.addAll(witnesses(held.topology()));
-        return Answers.until(asked, this::markOf, marks -> newestAgreed(marks.values()).size() >= 2, GRACE)
+        return Answers.until(asked, this::markOf, marks -> quorum.isAmong(nodes(newestAgreed(marks.values()))), GRACE)
                 .thenCompose(marks -> choose(held, marks.given()));
     }
 
@@ -73,19 +74,19 @@ public record DirectoryPoll(AdminClient calls) {
     private CompletableFuture<Result> choose(DirectoryView held, Map<Integer, DirectoryMark> marks) {
         List<DirectoryMark> same = newestAgreed(marks.values());
         if (same.isEmpty()) {
-            return CompletableFuture.completedFuture(new Result(held, List.of(), Set.of()));
+            return CompletableFuture.completedFuture(new Result(held, false, List.of(), Set.of()));
         }
         if (same.getFirst().describes(held)) {
             return CompletableFuture.completedFuture(result(held, same, marks.keySet()));
         }
-        return Answers.until(same.stream().map(DirectoryMark::node).toList(), calls::directoryAt,
+        return Answers.until(nodes(same), calls::directoryAt,
                 views -> views.values().stream().anyMatch(same.getFirst()::describes), Duration.ZERO)
                 .thenApply(views -> chooseFetched(views.given(), same, marks.keySet())
-                        .orElse(new Result(held, List.of(), marks.keySet())));
+                        .orElse(new Result(held, false, List.of(), marks.keySet())));
     }
 
     /** While shards move, the directory may have changed since the marks. The copies must then bear each other out. */
-    private static Optional<Result> chooseFetched(Map<Integer, DirectoryView> views, List<DirectoryMark> same,
+    private Optional<Result> chooseFetched(Map<Integer, DirectoryView> views, List<DirectoryMark> same,
             Set<Integer> answering) {
         List<DirectoryMark> later = newestAgreed(
                 views.entrySet().stream().map(each -> DirectoryMark.of(each.getKey(), each.getValue())).toList());
@@ -93,19 +94,29 @@ public record DirectoryPoll(AdminClient calls) {
                 .filter(marks.getFirst()::describes).map(view -> result(view, marks, answering))).findFirst();
     }
 
-    /** The marks of the newest topology that two nodes have, or else of the newest; the most advanced first. */
-    private static List<DirectoryMark> newestAgreed(Collection<DirectoryMark> marks) {
+    /** The marks of the topology that {@link Result} describes, the most advanced first. */
+    private List<DirectoryMark> newestAgreed(Collection<DirectoryMark> marks) {
         List<DirectoryMark> newestFirst = marks.stream()
                 .sorted(Comparator.comparingLong(DirectoryMark::version).reversed()).toList();
         List<Hash> topologies = newestFirst.stream().map(DirectoryMark::topology).toList();
-        return Answers.repeated(topologies).or(() -> topologies.stream().findFirst())
+        return calls.quorum()
+                .agreed(marks.stream().collect(Collectors.toMap(DirectoryMark::node, DirectoryMark::topology)))
+                .or(() -> Answers.repeated(topologies)).or(() -> topologies.stream().findFirst())
                 .map(wanted -> newestFirst.stream().filter(mark -> mark.topology().equals(wanted)).toList())
                 .orElse(List.of());
     }
 
-    private static Result result(DirectoryView view, List<DirectoryMark> same, Set<Integer> answering) {
-        DirectoryMark lower = same.get(Math.min(1, same.size() - 1));
-        return new Result(new DirectoryView(lower.version(), lower.tenants(), view.topology()),
-                same.stream().map(DirectoryMark::node).toList(), answering);
+    private Result result(DirectoryView view, List<DirectoryMark> same, Set<Integer> answering) {
+        DirectoryQuorum quorum = calls.quorum();
+        List<Integer> nodes = nodes(same);
+        OptionalInt deciding = IntStream.range(0, nodes.size()).filter(at -> quorum.isAmong(nodes.subList(0, at + 1)))
+                .findFirst();
+        DirectoryMark reached = same.get(deciding.orElse(Math.min(1, same.size() - 1)));
+        return new Result(new DirectoryView(reached.version(), reached.tenants(), view.topology()),
+                deciding.isPresent(), nodes, answering);
+    }
+
+    private static List<Integer> nodes(List<DirectoryMark> marks) {
+        return marks.stream().map(DirectoryMark::node).toList();
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.cli;
 
 import dev.hawser.admin.Names;
 import dev.hawser.api.KeyRank;
+import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.admin.AdminCommand;
 import dev.hawser.cli.admin.AuthoritySecrets;
@@ -35,9 +36,12 @@ public final class KeysRecover extends HawserCommand {
     /** Something that an operator must judge, and the order that made it. */
     record Doubt(long index, String what) {}
 
-    /** {@code cutOff} are nodes that await {@code keys enrol}, and {@code problems} the steps that failed. */
+    /**
+     * {@code cutOff} are nodes that await {@code keys enrol}, and {@code problems} the steps that failed. All of it is the
+     * word of the {@code directory}'s members, which are given by their addresses.
+     */
     record Recovered(boolean finished, int authority, List<String> revoked, List<Integer> removed, List<Integer> cutOff,
-            List<Doubt> review, List<String> problems) {}
+            List<Doubt> review, List<String> problems, List<String> directory) {}
 
     @Option(names = "--after", paramLabel = "INDEX", description = "The last line of `audit` that is surely yours, or 0. Later credentials are revoked, and later nodes removed. Without it they are only listed.")
     private @Nullable Long after;
@@ -151,12 +155,19 @@ public final class KeysRecover extends HawserCommand {
                     .filter(node -> node.keyFloor() == KeyRank.of(authority, 0) && node.newestRank() == node.keyFloor())
                     .map(NodeEntry::id).toList();
             Recovered result = new Recovered(problems.isEmpty() && (after != null || review.isEmpty()), authority,
-                    revoked, removed, cutOff, review, problems);
+                    revoked, removed, cutOff, review, problems, directoryAddresses(admin));
             print(result, text(result, admin.secrets()));
             if (!result.finished()) {
                 exitFailed();
             }
         }
+    }
+
+    /** From the routes that this session dialled, which a thief who holds the directory cannot disguise. */
+    private static List<String> directoryAddresses(Admin admin) {
+        List<Reply.NodeRoute> nodes = admin.client().routes().nodes();
+        return nodes.stream().filter(node -> node.isMember() && admin.calls().quorum().members().contains(node.id()))
+                .map(Reply.NodeRoute::address).toList();
     }
 
     private static Doubt describe(Grant grant, Topology topology) {
@@ -181,6 +192,8 @@ public final class KeysRecover extends HawserCommand {
         if (!result.cutOff().isEmpty()) {
             lines.add("Cut off until `hawser keys enrol --node N`: " + Names.nodes(result.cutOff()) + ".");
         }
+        lines.add("This is the word of " + String.join(", ", result.directory())
+                + ", which hold the directory. It counts only if those machines are yours.");
         lines.add("Hand out new profiles and trust files: old ones still trust the stolen authority.");
         if (!result.review().isEmpty()) {
             lines.add(after != null

@@ -248,6 +248,7 @@ class RoutingTest extends ClientFixture {
             int appends = cluster.got(Request.Append.class).size();
             assertFails(ErrorCode.UNAUTHENTICATED, () -> forwarder.withKey("other").append("t", "s", event("b")));
             assertEquals(appends, cluster.got(Request.Append.class).size());
+            assertEquals(List.of(), cluster.got(Request.ProveRoutes.class));
         }
     }
 }

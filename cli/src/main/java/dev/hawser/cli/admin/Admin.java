@@ -52,7 +52,7 @@ public final class Admin implements AutoCloseable {
 
     /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
     private static final int TENANTS_PER_ORDER = 1000;
-    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     private static final Duration RECORD_PATIENCE = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -67,7 +67,7 @@ public final class Admin implements AutoCloseable {
         secrets = new AuthoritySecrets(file);
         client = HawserClient.connect(profile);
         calls = new AdminClient(client);
-        evidence = new Evidence(profile, calls);
+        evidence = new Evidence(calls);
     }
 
     public static Admin connect(Path profile) throws IOException {
@@ -79,12 +79,12 @@ public final class Admin implements AutoCloseable {
         return await(calls.statusAt(directory()));
     }
 
-    /** The same, even if no second node confirms the directory: for looking at a broken cluster, and mending it. */
+    /** The same, even if no majority confirms the directory: for looking at a broken cluster, and mending it. */
     public ClusterStatus survey() {
         return await(calls.statusAt(evidence.bestDirectory()).thenCompose(calls::lookAgain));
     }
 
-    /** The latest directory that two nodes give. It needs no quorum. */
+    /** The directory as a majority of its members give it. They need not have a leader. */
     public DirectoryView directory() {
         return evidence.directory();
     }
@@ -184,7 +184,7 @@ public final class Admin implements AutoCloseable {
                 return outcome.get();
             }
             // The node that took the order may have died, or dropped it.
-            await(calls.offer(evidence.witnesses(), record));
+            await(calls.offer(calls.quorum().members(), record));
         } while (deadline.pause());
         throw CliException.unknown("the order may or may not have been committed; `hawser audit` will show which");
     }
@@ -258,7 +258,7 @@ public final class Admin implements AutoCloseable {
         return client;
     }
 
-    AdminClient calls() {
+    public AdminClient calls() {
         return calls;
     }
 

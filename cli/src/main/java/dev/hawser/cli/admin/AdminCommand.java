@@ -73,10 +73,10 @@ public abstract class AdminCommand extends HawserCommand {
                 + " the node's own log does");
     }
 
-    /** Lists something as two nodes give it, or warns that it is one node's word. */
+    /** Lists something as a majority of the directory gives it, or warns that it may be old or false. */
     final <T> List<T> list(Admin admin, BiFunction<AdminClient, Integer, List<T>> listing) {
-        return admin.evidence().list(listing, () -> terminal().note("hawser: no two nodes gave the same list."
-                + " Orders are arriving, or a node is behind or compromised"));
+        return admin.evidence().list(listing, () -> terminal().note("hawser: this list is not confirmed by a majority"
+                + " of the directory. Orders are arriving, or its members are down, behind or compromised"));
     }
 
     /** Prints one of many results. */

@@ -101,7 +101,9 @@ public final class CredentialRevoke extends AdminCommand {
         List<Outcome> orders = removed.isEmpty() ? List.of() : admin.evidence().list(AdminClient::audit, () -> {});
         long now = System.currentTimeMillis();
         for (Outcome order : orders) {
-            long millis = Settings.CUT_OFF_MILLIS - Math.max(0, now - order.timeMillis());
+            // An order's time is when it was signed, and it may have been offered for a while before it committed.
+            long millis = Settings.CUT_OFF_MILLIS
+                    - Math.max(0, now - order.timeMillis() - Admin.ORDER_PATIENCE.toMillis());
             if (millis > 0) {
                 removed.stream().filter(node -> node.since() == order.index())
                         .forEach(node -> left.put(node.id(), millis));

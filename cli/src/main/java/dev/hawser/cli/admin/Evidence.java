@@ -2,50 +2,40 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Answers;
-import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryPoll;
+import dev.hawser.admin.DirectoryQuorum;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Names;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;
-import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
-import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Topology;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator's session believes about the directory: only what two nodes say, so that no one node can steer an
- * order or report one that did not happen. A node's own word does only if no other node can be reached.
+ * What an operator's session believes about the directory: only what a majority of its members say, so that no fewer
+ * can steer an order, report one that did not happen, or pass off an old copy.
  */
 final class Evidence {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private final Profile profile;
     private final AdminClient calls;
     private @Nullable DirectoryView known;
     private boolean knownIsConfirmed;
-    /** Seeds that answer. A false directory may name no honest node, so these are asked as well. */
-    private Set<Integer> seeds = Set.of();
     /** No directory older than this session's last order will do. */
     private long lastOrder;
 
-    Evidence(Profile profile, AdminClient calls) {
-        this.profile = profile;
+    Evidence(AdminClient calls) {
         this.calls = calls;
     }
 
@@ -54,12 +44,15 @@ final class Evidence {
         DirectoryPoll.Result poll;
         do {
             poll = poll();
-            if (knownIsConfirmed && poll.view().version() >= lastOrder) {
+            if (poll.confirmed() && poll.view().version() >= lastOrder) {
                 return poll.view();
             }
+            calls.refreshQuorum();
         } while (pause(deadline));
-        throw CliException.of(ErrorCode.UNAVAILABLE, "no two nodes give the same, current directory (answers came from "
-                + Names.nodes(poll.answering()) + "); one is cut off or compromised, so start more of the others");
+        throw CliException.of(ErrorCode.UNAVAILABLE, (lastOrder == 0 ? "" : "the order stands, but ") +
+                "no majority of the directory's members " + calls.quorum().members()
+                + " gives the same, current directory (answers came from " + Names.nodes(poll.answering())
+                + "); `hawser status` says why");
     }
 
     private static boolean pause(Deadline deadline) {
@@ -93,78 +86,44 @@ final class Evidence {
     }
 
     private DirectoryPoll.Result poll() {
-        DirectoryPoll.Result poll = Admin.await(new DirectoryPoll(calls).take(known, seeds));
-        if (!poll.confirmed() && profile.seeds().size() > 1) {
-            seeds = answeringSeeds();
-            if (!poll.answering().containsAll(seeds)) {
-                poll = Admin.await(new DirectoryPoll(calls).take(poll.view(), seeds));
-            }
-        }
-        boolean fromOnlyMember = knownIsConfirmed && poll.agreeing().contains(onlyMember());
+        DirectoryPoll.Result poll = Admin.await(new DirectoryPoll(calls).take(known));
         known = poll.view();
-        knownIsConfirmed = poll.confirmed() || fromOnlyMember
-                || Stream.concat(poll.answering().stream(), seeds.stream()).distinct().count() <= 1;
+        knownIsConfirmed = poll.confirmed();
         return poll;
     }
 
-    /** The node that holds the directory by itself, and so is its majority, or 0. */
-    private int onlyMember() {
-        List<Integer> hosts = lastSeen().placement(Shards.DIRECTORY).hosts();
-        return hosts.size() == 1 ? hosts.getFirst() : 0;
-    }
-
-    /** Each seed gets a client of its own, since the session's may have its routes from the node in doubt. */
-    private Set<Integer> answeringSeeds() {
-        List<HawserClient> clients = profile.seeds().stream()
-                .map(seed -> HawserClient.connect(profile.withSeeds(List.of(seed)))).toList();
-        try {
-            return Admin
-                    .await(Answers.of(IntStream.range(0, clients.size()).boxed().toList(),
-                            at -> new AdminClient(clients.get(at)).mark(0)))
-                    .given().values().stream().map(DirectoryMark::node).collect(Collectors.toSet());
-        } finally {
-            clients.forEach(HawserClient::close);
-        }
-    }
-
-    List<Integer> witnesses() {
-        return Stream.concat(DirectoryPoll.witnesses(lastSeen()).stream(), seeds.stream()).distinct().toList();
-    }
-
-    /** What two nodes say became of an order, or the directory's only member. Empty if they do not know of it yet. */
+    /** What a majority says became of an order. Empty if it does not know of it yet. */
     Optional<Outcome> outcome(Id128 order) {
-        int onlyMember = onlyMember();
-        Function<Map<Integer, Outcome>, Optional<Outcome>> believed = given -> Answers.repeated(given.values())
-                .or(() -> Optional.ofNullable(given.get(onlyMember)));
-        Optional<Outcome> outcome = believed.apply(Admin.await(Answers.until(witnesses(),
-                node -> calls.outcome(node, order), given -> believed.apply(given).isPresent(), Duration.ZERO))
+        DirectoryQuorum quorum = calls.quorum();
+        Optional<Outcome> outcome = quorum.agreed(Admin.await(Answers.until(quorum.members(),
+                node -> calls.outcome(node, order), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
                 .given());
         outcome.ifPresent(known -> lastOrder = Math.max(lastOrder, known.index()));
         return outcome;
     }
 
-    /** The first list that two nodes give. Failing that it runs {@code inDoubt}, and returns the first of all. */
+    /** The list that a majority gives. Failing that it runs {@code inDoubt}, and returns one that two nodes or one gave. */
     <T> List<T> list(BiFunction<AdminClient, Integer, List<T>> listing, Runnable inDoubt) {
         DirectoryPoll.Result poll = poll();
-        List<List<T>> lists = new ArrayList<>();
+        DirectoryQuorum quorum = calls.quorum();
+        Map<Integer, List<T>> lists = new LinkedHashMap<>();
         CliException trouble = CliException.of(ErrorCode.UNAVAILABLE, "no node answers");
-        for (int node : Stream.concat(poll.agreeing().stream(), poll.answering().stream()).distinct().toList()) {
+        for (int node : Stream.concat(poll.agreeing().stream(), poll.answering().stream()).distinct()
+                .sorted(Comparator.comparing(each -> !quorum.members().contains(each))).toList()) {
             try {
-                List<T> list = listing.apply(calls, node);
-                if (lists.contains(list)) {
-                    return list;
-                }
-                lists.add(list);
+                lists.put(node, listing.apply(calls, node));
             } catch (HawserException failure) {
                 trouble = Admin.failedRead(failure);
+            }
+            Optional<List<T>> agreed = quorum.agreed(lists);
+            if (agreed.isPresent()) {
+                return agreed.get();
             }
         }
         if (lists.isEmpty()) {
             throw trouble;
         }
-        if (poll.answering().size() > 1 || !knownIsConfirmed) {
-            inDoubt.run();
-        }
-        return lists.getFirst();
+        inDoubt.run();
+        return Answers.repeated(lists.values()).orElse(lists.values().iterator().next());
     }
 }

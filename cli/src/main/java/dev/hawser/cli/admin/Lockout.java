@@ -1,23 +1,28 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.DirectoryQuorum;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.HawserException;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -47,54 +52,50 @@ public final class Lockout {
         return index;
     }
 
-    /** It uses no credential, because the thief may have revoked the profile's. */
+    /** The order goes with no credential, because the thief may have revoked the profile's. */
     private static long renewAdminKey(Path file) throws IOException, InterruptedException {
         Profile profile = Profile.load(file);
         AuthoritySecrets secrets = new AuthoritySecrets(file);
         BearerKey key = new BearerKey(Passes.newKey(new SecureRandom()));
         Change issue = new Change.IssueCredential(Credential.of(key.hash(), Access.ADMIN, List.of(), "admin"));
-        try (HawserClient client = HawserClient.connect(profile.withKey(""))) {
-            long index = -1;
+        try (HawserClient client = HawserClient.connect(profile.withKey(key.text(0)))) {
             for (Authority held : secrets.read().reversed()) {
-                index = readmit(new AdminClient(client),
-                        Admin.draft(List.of(issue)).sign(Hash.parse(profile.cluster()), held.epoch(),
-                                held.signingKey()));
-                if (index >= 0) {
-                    break;
+                SignedCommand command = Admin.draft(List.of(issue));
+                Optional<Outcome> outcome = readmit(new AdminClient(client), command.id(),
+                        command.sign(Hash.parse(profile.cluster()), held.epoch(), held.signingKey()));
+                if (outcome.isPresent()) {
+                    long index = outcome.get().index();
+                    ProfileFile.update(file, now -> new Profile(now.cluster(), now.seeds(), now.roots(),
+                            now.certificate(), key.text(index), now.authorities(), now.retirements()));
+                    return index;
                 }
             }
-            if (index < 0) {
-                throw overtaken(secrets);
-            }
-            String text = key.text(index);
-            ProfileFile.update(file,
-                    now -> new Profile(now.cluster(), now.seeds(), now.roots(), now.certificate(), text,
-                            now.authorities(), now.retirements()));
-            return index;
+            throw overtaken(secrets);
         }
     }
 
-    /** Returns the order's index, or -1 if its authority gives no orders. */
-    private static long readmit(AdminClient calls, byte[] order) throws InterruptedException {
+    /** Empty if a majority says that the order's authority gives no orders. {@code calls} have the key that it issues. */
+    private static Optional<Outcome> readmit(AdminClient calls, Id128 id, byte[] order) throws InterruptedException {
         Deadline deadline = new Deadline(PATIENCE);
-        while (true) {
-            try {
-                return calls.readmit(order);
-            } catch (HawserException failure) {
-                if (failure.code() == ErrorCode.FORBIDDEN) {
-                    return -1;
-                }
-                if (!deadline.pause()) {
-                    throw CliException.of(failure.code(), "the directory took no order, so nobody is locked out yet;"
-                            + " start its members and run this again: " + failure.failure().message());
-                }
+        do {
+            calls.refreshQuorum();
+            DirectoryQuorum quorum = calls.quorum();
+            Map<Integer, Boolean> taken = Admin.await(calls.readmit(quorum.members(), order)).given();
+            if (quorum.agreed(taken).equals(Optional.of(false))) {
+                return Optional.empty();
             }
-        }
+            Optional<Outcome> outcome = new Evidence(calls).outcome(id);
+            if (outcome.isPresent()) {
+                return outcome;
+            }
+        } while (deadline.pause());
+        throw CliException.of(ErrorCode.UNAVAILABLE,
+                "the directory took no order, so nobody is locked out yet; start its members and run this again");
     }
 
     private static CliException overtaken(AuthoritySecrets secrets) {
         return CliException.failed("a newer authority than the one in " + secrets.location() + " has been published."
                 + " If it is yours, run this with its file. If not, the thief owns the cluster, and no command can take"
-                + " it back: stop every node now, and see \"The thief rotated first\" in docs/operating.md");
+                + " it back: stop every node now, and see \"The thief took the cluster\" in docs/operating.md");
     }
 }

@@ -20,6 +20,10 @@ public final class StatusCommand extends AdminCommand {
     protected void run(Admin admin) {
         ClusterStatus status = admin.survey();
         StatusReport report = StatusReport.of(admin.profile().cluster(), status);
+        if (report.health().equals("healthy") && !admin.evidence().isConfirmed()) {
+            // Bad news may be one node's word. Good news may not.
+            report = StatusReport.of(admin.profile().cluster(), admin.status());
+        }
         if (json()) {
             print(report, "");
         } else {

@@ -53,7 +53,7 @@ public record Suspects(List<Credential> admins, List<Issued> credentials, List<G
 
     private static <T> List<T> agreed(Admin admin, BiFunction<AdminClient, Integer, List<T>> listing) {
         return admin.evidence().list(listing, () -> {
-            throw CliException.of(ErrorCode.UNAVAILABLE, "no two nodes agree on what was ordered; start more nodes,"
+            throw CliException.of(ErrorCode.UNAVAILABLE, "no majority agrees on what was ordered; start more nodes,"
                     + " and run this again");
         });
     }

@@ -5,6 +5,7 @@ import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.topology.Placement;
+import dev.hawser.protocol.Shards;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +32,9 @@ final class Waiting {
                     .filter(shard -> view.version() < index || awaits(view.topology().placement(shard), index))
                     .toList();
             if (left.isEmpty()) {
+                if (shards.contains(Shards.DIRECTORY)) {
+                    ProfileFile.refreshRetirements(admin.secrets().profile(), admin, terminal);
+                }
                 return;
             }
             terminal.progress("moved " + (shards.size() - left.size()) + " of " + Names.count(shards.size(), "shard"));

@@ -98,7 +98,7 @@ class AccountsTest {
         Path watcher = cluster.dir.resolve("watcher.profile");
         cluster.ok("credential create --admin --out " + watcher);
         assertEquals(0, cluster.run(watcher, EVENT, "status").exit());
-        assertTrue(cluster.run(watcher, EVENT, "tenant create x").err().contains("no authority key"));
+        assertTrue(cluster.run(watcher, EVENT, "tenant create x").err().contains("needs the cluster's authority"));
     }
 
     @Test

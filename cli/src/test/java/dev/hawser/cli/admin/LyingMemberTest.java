@@ -4,20 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
-import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.NodeEntry;
-import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.node.operations.Operations;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -25,12 +25,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,10 +40,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One of four nodes lies to an operator whose commands ask it first. What they report must still be so. */
+/** One or two of five nodes lie to an operator whose only seed is one of them. What commands report must be so. */
 @ExtendWith(ShortWaits.class)
 class LyingMemberTest {
     private static final int LIAR = 2;
+    private static final List<Integer> LIARS = List.of(LIAR, 5);
 
     @TempDir
     Path dir;
@@ -49,7 +52,7 @@ class LyingMemberTest {
 
     @BeforeEach
     void start() throws Exception {
-        cluster = new OperatedCluster(dir, 4, 2, Map.of());
+        cluster = new OperatedCluster(dir, 5, 2, Map.of());
         String liar = directoryAt(1).topology().node(LIAR).spec().client();
         ProfileFile.update(cluster.profile, profile -> profile.withSeeds(List.of(liar)));
     }
@@ -64,13 +67,13 @@ class LyingMemberTest {
         String key = cluster.ok("credential create --admin --json").json().get("key").asText();
         // The command picks a node at random, so whichever gets the order first drops it for the liar.
         AtomicBoolean dropped = new AtomicBoolean();
-        for (int node = 1; node <= 4; node++) {
+        for (int node = 1; node <= 5; node++) {
             cluster.replace(node, "order", honest -> (credential, call) -> dropped.getAndSet(true)
                     ? honest.call(credential, call)
                     : new Reply.Result(new byte[0]));
         }
-        cluster.replace(LIAR, "outcome",
-                _ -> (_, call) -> result(done(WireReader.whole(call.body(), Id128::read))::write));
+        LIARS.forEach(liar -> cluster.replace(liar, "outcome",
+                _ -> (_, call) -> result(done(WireReader.whole(call.body(), Id128::read))::write)));
 
         cluster.ok("credential revoke " + key);
         assertNull(directoryAt(1).authenticate(key));
@@ -78,7 +81,7 @@ class LyingMemberTest {
 
     @Test
     void aRemovalAndAMoveThatItInventsAreNotBelieved() {
-        showInstead(real -> {
+        showInstead(List.of(LIAR), real -> {
             List<NodeEntry> nodes = new ArrayList<>(real.nodes());
             nodes.set(3, new NodeEntry(real.node(4).spec(), NodeState.REMOVED, 1, KeyRank.NONE_VALID, null));
             Placement moved = new Placement(List.of(new Placement.Generation(List.of(1, 2, 3), 0)), 0);
@@ -92,19 +95,48 @@ class LyingMemberTest {
     }
 
     @Test
-    void itCannotPassForTheWholeClusterWhileAnotherSeedAnswers() throws Exception {
-        showInstead(real -> new Topology(1, 1,
+    void itCannotPassForTheWholeCluster() throws Exception {
+        showInstead(LIARS, real -> new Topology(1, 1,
                 real.nodes().stream().map(node -> node.id() == LIAR
                         ? node
                         : new NodeEntry(node.spec(), NodeState.REMOVED, 1, KeyRank.NONE_VALID, null)).toList(),
                 real.authorities(), 0,
                 Collections.nCopies(3, new Placement(List.of(new Placement.Generation(List.of(LIAR), 0)), 0))));
-        Profile profile = Profile.load(cluster.profile);
-        List<String> seeds = directoryAt(1).topology().active().stream().map(NodeSpec::client).toList();
+        try (Admin admin = Admin.connect(cluster.profile)) {
+            assertEquals(directoryAt(1).topology().nodes(), admin.directory().topology().nodes());
+        }
+    }
 
-        try (HawserClient client = HawserClient.connect(profile)) {
-            Evidence evidence = new Evidence(profile.withSeeds(seeds), new AdminClient(client));
-            assertEquals(directoryAt(1).topology().nodes(), evidence.directory().topology().nodes());
+    @Test
+    void aNodeThatIsCutOffCannotGiveTheCurrentTrustFiles() throws Exception {
+        cluster.stop(1, 3, 4, 5);
+        cluster.refused("trust export --out " + dir.resolve("trust"), "no majority of the directory");
+    }
+
+    @Test
+    void theyCannotKeepARetirementOutOfTheTrustFiles() throws Exception {
+        Topology before = directoryAt(1).topology();
+        cluster.ok("keys rotate --node 4");
+        showInstead(LIARS, _ -> before);
+        cluster.ok("trust export --out " + dir.resolve("trust"));
+        assertEquals(KeyRank.of(0, 2),
+                TrustRootFile.load(dir.resolve("trust").resolve(TrustRootFile.NAME)).retirements().keyFloor(4));
+    }
+
+    @Test
+    void theyCannotMakeARecoveryGiveUpOrInstallAKeyThatWasNeverIssued() throws Exception {
+        for (Reply lie : List.of(Reply.Failure.of(ErrorCode.FORBIDDEN, "no"), result(out -> out.number(1)))) {
+            // The command may pick any node, so whichever is asked first stands in for a liar.
+            AtomicBoolean asked = new AtomicBoolean();
+            Map<Integer, Operations.Handler> honestHandlers = new HashMap<>();
+            IntStream.rangeClosed(1, 5).forEach(node -> cluster.replace(node, "readmit", honest -> {
+                honestHandlers.put(node, honest);
+                return (credential, call) -> !asked.getAndSet(true) ? lie : honest.call(credential, call);
+            }));
+            Lockout.carryOut(cluster.profile);
+            String key = Profile.load(cluster.profile).key();
+            cluster.await("the key is known", () -> directoryAt(1).authenticate(key) != null);
+            honestHandlers.forEach((node, honest) -> cluster.replace(node, "readmit", _ -> honest));
         }
     }
 
@@ -124,8 +156,8 @@ class LyingMemberTest {
     @Test
     void itCannotHideACredentialFromTheList() throws Exception {
         String id = cluster.ok("credential create --admin --json").json().get("id").asText();
-        cluster.misreport(LIAR, "credentials", _ -> new WireWriter().number(0).toBytes());
-        showInstead(real -> real);
+        LIARS.forEach(liar -> cluster.misreport(liar, "credentials", _ -> new WireWriter().number(0).toBytes()));
+        showInstead(LIARS, real -> real);
         assertTrue(cluster.ok("credential list").out().contains(id));
     }
 
@@ -137,13 +169,15 @@ class LyingMemberTest {
         return new Outcome(order, 1, "", 0, 0, "", 0, null);
     }
 
-    /** The liar gives this as its directory in every form, at a version far ahead. */
-    private void showInstead(UnaryOperator<Topology> lie) {
+    /** The liars give this as their directory in every form, at a version far ahead. */
+    private void showInstead(List<Integer> liars, UnaryOperator<Topology> lie) {
         Directory real = directoryAt(LIAR);
         Supplier<DirectoryView> view = () -> new DirectoryView(1 << 20, 0, lie.apply(real.topology()));
-        cluster.replace(LIAR, "directory", _ -> (_, _) -> result(view.get()::write));
-        cluster.replace(LIAR, "directory-mark", _ -> (_, _) -> result(DirectoryMark.of(LIAR, view.get())::write));
-        cluster.replace(LIAR, "directory-version", _ -> (_, _) -> result(out -> out.number(1 << 20)));
+        for (int liar : liars) {
+            cluster.replace(liar, "directory", _ -> (_, _) -> result(view.get()::write));
+            cluster.replace(liar, "directory-mark", _ -> (_, _) -> result(DirectoryMark.of(liar, view.get())::write));
+            cluster.replace(liar, "directory-version", _ -> (_, _) -> result(out -> out.number(1 << 20)));
+        }
     }
 
     private static Reply result(Consumer<WireWriter> write) {

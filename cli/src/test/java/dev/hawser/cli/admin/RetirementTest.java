@@ -10,6 +10,7 @@ import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Lease;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
+import dev.hawser.protocol.Shards;
 import dev.hawser.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,31 +28,39 @@ class RetirementTest {
 
     @Test
     void aRemovalIsCompleteOnlyWhenNoMajorityIsUnawareAndTheLeasesHaveRunOut() throws Exception {
-        try (var cluster = new OperatedCluster(dir, 5, 2, Map.of())) {
-            JsonNode ordered = cluster.ok("node remove 5 --no-wait --json").json();
+        try (var cluster = new OperatedCluster(dir, 6, 2, Map.of())) {
+            List<Integer> founders = cluster.running(1).engine().directory().genesis().voters(Shards.DIRECTORY);
+            int removed = founders.get(4);
+            int revoked = founders.get(3);
+            int unaware = founders.get(2);
+            JsonNode ordered = cluster.ok("node remove --no-wait --json " + removed).json();
             assertFalse(ordered.get("finished").asBoolean());
-            assertTrue(cluster.ok("node remove 5 --no-wait").out().contains("not yet complete"));
+            assertTrue(cluster.ok("node remove --no-wait " + removed).out().contains("not yet complete"));
             long began = System.nanoTime();
-            assertTrue(cluster.ok("node remove 5 --json").json().get("finished").asBoolean());
+            assertTrue(cluster.ok("node remove --json " + removed).json().get("finished").asBoolean());
             assertTrue(Duration.ofNanos(System.nanoTime() - began).toMillis() >= Lease.OUTLAST_MILLIS);
 
             Path out = dir.resolve("handed/out");
             cluster.ok("trust export --out " + out);
             for (Path folder : List.of(dir, out)) {
-                assertEquals(List.of(5), TrustRootFile.load(folder.resolve("trust.root")).retirements().removedNodes());
+                assertEquals(List.of(removed),
+                        TrustRootFile.load(folder.resolve("trust.root")).retirements().removedNodes());
                 assertTrue(Files.readString(folder.resolve("crl.pem")).startsWith("-----BEGIN X509 CRL"));
             }
-            assertEquals(List.of(5), Profile.load(cluster.profile).retirements().removedNodes());
+            assertEquals(List.of(removed), Profile.load(cluster.profile).retirements().removedNodes());
 
-            // With nodes 4 and 5, it would be a majority of the founding generation.
-            cluster.misreport(3, "directory-mark", _ -> {
+            cluster.awaitAtRest();
+            // With the other two, it would be a majority of the founding generation.
+            cluster.misreport(unaware, "directory-mark", _ -> {
                 WireWriter old = new WireWriter();
                 DirectoryMark
-                        .of(3, new DirectoryView(0, 0, cluster.running(3).engine().directory().genesis().topology()))
+                        .of(unaware,
+                                new DirectoryView(0, 0,
+                                        cluster.running(unaware).engine().directory().genesis().topology()))
                         .write(old);
                 return old.toBytes();
             });
-            cluster.refused("keys revoke --node 4", "because node 3 did not confirm");
+            cluster.refused("keys revoke --node " + revoked, "because node " + unaware + " did not confirm");
         }
     }
 

@@ -59,6 +59,8 @@ class StolenAuthorityTest {
             JsonNode second = cluster.ok("keys recover --no-wait --json --after " + lastOwn + " --keep " + ownLate)
                     .json();
             assertEquals("[4]", second.get("removed").toString());
+            assertEquals(topology(cluster).members().stream().map(node -> node.spec().client()).toList(),
+                    second.get("directory").valueStream().map(JsonNode::asText).toList());
             assertTrue(second.get("review").toString().contains("place "), second::toString);
             assertLockedOut(cluster, profile("door"));
             assertTrue(topology(cluster).node(4).removed());

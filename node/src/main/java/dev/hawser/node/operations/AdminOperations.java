@@ -29,7 +29,6 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -136,13 +135,11 @@ public final class AdminOperations {
             return Reply.Failure.of(ErrorCode.OVERLOADED, "another order without a credential is being checked");
         }
         try {
-            Reply reply = order(record);
-            return reply instanceof Reply.Failure
-                    ? reply
-                    : result(out -> out.number(
-                            Objects.requireNonNull(directory.outcome(directory.openOrder(record).id())).index()));
-        } catch (CommandRefusedException overtaken) {
-            return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(overtaken.getMessage()));
+            directory.openOrder(record);
+            return order(record);
+        } catch (CommandRefusedException refusal) {
+            // Every node says what its copy shows, since the caller takes only a majority's word.
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, String.valueOf(refusal.getMessage()));
         } finally {
             readmitting.release();
         }
