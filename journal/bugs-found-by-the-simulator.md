@@ -46,6 +46,33 @@ its minority.
 
 No seed found a fault in the store or in the directory's own logic, and Jazzer found nothing.
 
+## The client
+
+The simulator's first clients were raw: they picked nodes at random and believed what they heard. So the real client's
+faults of trust in 0.1.0 were out of its sight. The [new client](client-trust.md) had passed its own tests and torture
+against one liar when it first ran here. In its first 3,300 seeds it told no caller anything false. It
+had these faults:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Two liars of five could turn a tenant away, because a lookup's refusal stood on two nodes' word. | 17 of 3,000 seeds | It takes as many as make a majority of the directory. |
+| An idle client took the first newer routes that it was offered. A retired majority signed a map with one member and a high version, so the honest member's proof looked old, and its hearing concerned a generation that was gone. | Suspected from reading, then a script | Until it has been in touch for a second, new routes start a survey, as for a new client. Nothing is sent or believed meanwhile. |
+| The hearing after idleness held back requests but not replies, so a paused client believed a retired majority's ack. | Reading, then a planted bug that restores it | One rule for both. |
+| The hearing ended when the honest member said that it had newer routes, if their proof had already been asked for. | The script for the fault above still failed | The second asker waits for the same answer. |
+| A confirmation that was asked for before a pause counted as the member's hearing after it. | Reading, then a planted bug that restores it | A member is awaited until it answers a question from after the pause. |
+
+We had hoped that seeds would find the retired majorities' tricks. They cannot: a seed must stay within what is always
+promised, and these are promised only while an honest member answers within a second. Four of the five faults lay there.
+
+For the second fault we weighed a survey at every change of routes, which would stall every busy client at each of a
+rebalance's moves, and undoing routes once an honest proof contradicts them, which comes after the request has gone.
+The survey costs an idle client one round trip and up to one tick of 25 ms, and only if the directory has changed.
+
+The hard part of the model was when a liar may lie. A shard's member is believed about data, so a false ack proves
+nothing until the retirement is complete. `Expiries` works that out by the operator's rule, and liars keep requests until
+then. A seat, unlike a key, can come back: if a repair seats an ex-member again after it has lied, the seed stops judging
+what callers are told. The only false alarm was the model's: a client stayed on the far side of a scrapped twin's partition.
+
 ## Making seeds cheap
 
 A seed took about 170 ms of CPU, and most of the profile was Ed25519 verification, since every node checks every

@@ -187,7 +187,7 @@ final class FalseReplies {
     private HeadCertificate sign(DirectoryHead head, HeadCertificate truth) {
         List<Seal> own = keys.stream().map(key -> key.seal(head.digest(world.cluster()))).toList();
         Stream<Seal> more = switch (dice.nextInt(4)) {
-            case 0 -> Stream.concat(own.stream(), own.stream());
+            case 0 -> Stream.generate(own::getFirst);
             case 1 -> truth.seals().stream();
             default -> Stream.empty();
         };

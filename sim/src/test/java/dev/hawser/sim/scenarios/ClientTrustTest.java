@@ -66,6 +66,8 @@ class ClientTrustTest {
             client.io.lag(stage.d.node, 30 * MILLI);
             Stage.assertRefused(outcome(stage, client.call(stage.newAppend())), ErrorCode.UNAVAILABLE);
 
+            // While a retired majority goes on forging, the client cannot tell which side is honest.
+            applications.liars.use(Tactic.IGNORE);
             applications.liars.stopObstructing();
             assertInstanceOf(Reply.Appended.class, outcome(stage, client.call(stage.newAppend())));
         });
@@ -102,11 +104,12 @@ class ClientTrustTest {
             stage.run(5 * MILLI);
             client.io.pause();
             retireAMajority(stage, applications, Tactic.REASSURE);
-            client.io.cutOffFrom(Set.of(stage.d.node, stage.e.node));
+            stage.e.kill();
+            client.io.cutOffFrom(Set.of(stage.d.node));
             client.io.resume();
             Invocation call = client.call(stage.newAppend());
             stage.run(10 * MILLI);
-            client.io.cutOffFrom(Set.of(stage.e.node));
+            client.io.cutOffFrom(Set.of());
             Stage.assertRefused(outcome(stage, call), ErrorCode.UNAVAILABLE);
         });
     }
@@ -136,6 +139,28 @@ class ClientTrustTest {
             stage.moveAndWait(stage.allBut(stage.a).toArray(Machine[]::new));
             stage.untilReached(Landmark.EX_MEMBER_LIED);
             client.io.resume();
+            assertInstanceOf(Reply.Appended.class, outcome(stage, call));
+        });
+    }
+
+    @Test
+    void confirmationsThatWaitedOutASuspensionGiveNoLease() {
+        Stage.play(stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            stage.run(OUTLAST);
+            Invocation call = client.call(stage.newAppend());
+            stage.run(0);
+            client.io.suspend();
+            applications.liars.steal(stage.a);
+            applications.liars.use(Tactic.REASSURE);
+            stage.rotate(stage.a);
+            stage.run(OUTLAST);
+            client.io.resume();
+            stage.run(MILLI);
+            client.io.cutOffFrom(Set.copyOf(Stage.ids(stage.b, stage.c, stage.d, stage.e)));
+            stage.run(2 * SECOND);
+            client.io.cutOffFrom(Set.of());
             assertInstanceOf(Reply.Appended.class, outcome(stage, call));
         });
     }
