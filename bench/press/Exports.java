@@ -1,8 +1,5 @@
 import dev.hawser.cli.proofs.Exporter;
 import dev.hawser.client.HawserClient;
-import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.CheckpointBody;
-import java.util.List;
 
 /** Exports of one tenant, side by side and over and over. Each has 32 checkpoints or 16 pages under way. */
 final class Exports {
@@ -22,7 +19,7 @@ final class Exports {
     }
 
     private static void export(Exporter exporter, Crowd counts) throws InterruptedException {
-        List<CheckpointBody> bodies = exporter.head().checkpoints().stream().map(Checkpoint::body).toList();
+        var bodies = exporter.head().checkpoints().stream().map(each -> each.body()).toList();
         for (int i = 0; i < bodies.size(); i++) {
             for (long next = 1; next <= bodies.get(i).position().index(); counts.served.increment()) {
                 next += exporter.page(bodies.subList(i, bodies.size()), next).count();

@@ -52,7 +52,7 @@ public final class Sockets {
     public static final int HANDSHAKE_MILLIS = 10_000;
     /** How long tasks may keep a loop from its sockets. Netty's default is a second. */
     private static final int TASK_QUANTUM_MILLIS = 1;
-    /** The kernel's queue knows no tenants, so it must be kept empty even by a busy loop. Netty's default is 16. */
+    /** The kernel's queue knows no tenants, so it must be kept empty even by a busy loop. On epoll, Netty takes one. */
     private static final int ACCEPTS_PER_ROUND = 256;
 
     /** An open connection whose other end has proved its identity, with {@code chain}. {@code local} is null if the other end asked for no certificate, as HTTPS does not. */
@@ -102,7 +102,8 @@ public final class Sockets {
                 : NioServerSocketChannel.class;
         ChannelFuture bound = new ServerBootstrap().group(loops).channel(type).option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ROUND))
+                        new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_ROUND))
                 .childOption(ChannelOption.TCP_NODELAY, true).handler(screen).childHandler(child).bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
