@@ -51,6 +51,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Small boxes, and many of them](scale.md)
 - [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)
+- [Versions, levels and one last full stop](versions.md)
 - [Where an append's CPU goes, and two trade-offs](where-the-cpu-goes.md)
 - [How the log reaches the disk](write-path.md)
 - [Recovering from a stolen authority](a-stolen-authority.md)

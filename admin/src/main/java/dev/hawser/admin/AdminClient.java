@@ -8,6 +8,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.wire.WireReader;
@@ -40,6 +41,7 @@ public final class AdminClient {
     public static final String AUDIT = "audit";
     public static final String GRANTS = "grants";
     public static final String READMIT = "readmit";
+    public static final String CONSENT = "level-consent";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
@@ -90,6 +92,14 @@ public final class AdminClient {
     /** The directory version that each node has. */
     public CompletableFuture<Answers<Long>> versions(Collection<Integer> nodes) {
         return callEach(nodes, VERSION, bytes -> WireReader.leading(bytes, WireReader::number));
+    }
+
+    /** Each node's seal that it knows a level, for the {@code RaiseLevel} of one order. */
+    public CompletableFuture<Answers<Seal>> consents(Collection<Integer> nodes, Id128 order, int level) {
+        HawserClient brief = patientFor(nodes);
+        byte[] body = order.write(new WireWriter()).number(level).toBytes();
+        return Answers.of(nodes,
+                node -> brief.callAsync(node, CONSENT, body).thenApply(bytes -> WireReader.leading(bytes, Seal::read)));
     }
 
     /** Runs an operation that takes no input on all the nodes at once. */

@@ -1,9 +1,11 @@
 package dev.hawser.admin;
 
 import dev.hawser.api.KeyRank;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +68,12 @@ public final class ClusterStatus {
     /** Why each of the other nodes did not. Removed nodes are not asked. */
     public Map<Integer, String> silent() {
         return Collections.unmodifiableMap(silent);
+    }
+
+    /** The highest level that two nodes have reached, or that of the only node which answered. */
+    public int level() {
+        return reports.values().stream().map(report -> report.version().level()).sorted(Comparator.reverseOrder())
+                .limit(2).min(Comparator.naturalOrder()).orElse(Build.FIRST_LEVEL);
     }
 
     boolean hasFullDisk(int node) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
-        List<ReplicaStatus> replicas) {
+        List<ReplicaStatus> replicas, NodeVersion version) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -33,20 +33,22 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
     }
 
     public byte[] encode() {
-        return new WireWriter().number(node).i64(boot).number(keyRank).number(directoryVersion).i64(process)
+        WireWriter out = new WireWriter().number(node).i64(boot).number(keyRank).number(directoryVersion).i64(process)
                 .number(cpuNanos).number(electionsWon).bool(diskFull).numbers(unreachable)
                 .list(List.copyOf(rejected.entrySet()), NodeStatus::writeCount)
                 .list(List.copyOf(rejectedFrom.entrySet()),
                         (each, to) -> to.number(each.getKey()).list(List.copyOf(each.getValue().entrySet()),
                                 NodeStatus::writeCount))
-                .list(alarms, (alarm, to) -> to.string(alarm)).list(replicas, ReplicaStatus::write).toBytes();
+                .list(alarms, (alarm, to) -> to.string(alarm)).list(replicas, ReplicaStatus::write);
+        version.write(out);
+        return out.toBytes();
     }
 
     static NodeStatus read(WireReader in) {
         return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
                 in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
-                in.list(MANY, ReplicaStatus::read));
+                in.list(MANY, ReplicaStatus::read), NodeVersion.read(in));
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

@@ -1,6 +1,7 @@
 package dev.hawser.cli;
 
 import dev.hawser.cli.admin.Audit;
+import dev.hawser.cli.admin.ClusterUpgrade;
 import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
 import dev.hawser.cli.admin.CredentialRevoke;
@@ -52,7 +53,7 @@ public final class Commands {
     }
 
     static final Map<String, String> NOUNS = Map.of(
-            "cluster", "Run a cluster on this machine, or prepare one for real machines.",
+            "cluster", "Run a cluster on this machine, prepare one for real machines, or finish an upgrade.",
             "node", "Run a node, or change the cluster's membership.",
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
@@ -71,6 +72,7 @@ public final class Commands {
         routes.add(new Route("cluster start", ClusterStartCommand.class));
         routes.add(new Route("cluster restart", ClusterRestartCommand.class));
         routes.add(new Route("cluster init", ClusterInitCommand.class));
+        routes.add(new Route("cluster upgrade", ClusterUpgrade.class));
         routes.add(new Route("node run", NodeRunCommand.class));
 
         // Events

@@ -4,6 +4,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Errors;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Build;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -77,7 +78,7 @@ public final class Main {
         root.getCommandSpec().addOption(OptionSpec.builder("--version").versionHelp(true)
                 .description("Print the version.").build())
                 .version("hawser "
-                        + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "dev"))
+                        + Build.CURRENT.version())
                 .usageMessage().footer("%nExit codes: 0 done, 1 refused or failed, 2 bad usage, 3 outcome unknown.");
         for (Commands.Route route : named.isEmpty() ? routes : named) {
             List<String> words = route.words();

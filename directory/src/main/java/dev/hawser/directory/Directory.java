@@ -53,6 +53,7 @@ public final class Directory implements Membership {
     public record Applied(@Nullable Rejection rejection, boolean advanced, Set<Integer> changedShards) {}
 
     private final Genesis genesis;
+    private final Build build;
     private final DirectoryStateMachine stateMachine;
     private final Proofs proofs;
     private final Authenticator authenticator;
@@ -63,8 +64,13 @@ public final class Directory implements Membership {
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
+        this(genesis, Build.CURRENT);
+    }
+
+    public Directory(Genesis genesis, Build build) {
+        this.build = build;
         this.genesis = genesis;
-        stateMachine = new DirectoryStateMachine(genesis);
+        stateMachine = new DirectoryStateMachine(genesis, build);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
         proofs = new Proofs(this);
         authenticator = new Authenticator(genesis.cluster(), stateMachine.accounts);
@@ -72,7 +78,11 @@ public final class Directory implements Membership {
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
-    /** Verifies the delta against the directory before it, and applies the entries that are new. */
+    /**
+     * Verifies the delta against the directory before it, and applies the entries that are new.
+     *
+     * @throws UnknownLevelException after which this copy must not be used
+     */
     public Applied apply(Delta delta) {
         List<Entry> entries = delta.entries();
         long next = position.index() + 1;
@@ -140,6 +150,15 @@ public final class Directory implements Membership {
 
     public Genesis genesis() {
         return genesis;
+    }
+
+    /** The build whose rules this copy applies. */
+    public Build build() {
+        return build;
+    }
+
+    public int level() {
+        return stateMachine.level();
     }
 
     public int shardCount() {

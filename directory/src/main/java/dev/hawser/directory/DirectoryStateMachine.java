@@ -13,6 +13,7 @@ import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.RetirementLog;
 import dev.hawser.directory.topology.Topology;
@@ -27,9 +28,15 @@ import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The directory's state, and what each record does to it. A record that is not valid does nothing, on every node. */
+/**
+ * The directory's state, and what each record does to it. A record that is not valid does nothing, on every node. That
+ * includes a kind from above the cluster's level, so a build that cannot decode it agrees with one that can. A valid record
+ * that a build does not know can thus only follow a rise in level, at which that build stops.
+ */
 final class DirectoryStateMachine {
     final Accounts accounts;
     final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
@@ -38,11 +45,14 @@ final class DirectoryStateMachine {
     final RetirementLog retirements = new RetirementLog();
     private final Absences absences = new Absences();
     private final Hash cluster;
+    private final Build build;
     private volatile Topology topology;
     /** The oldest authority that has not ended its own orders. */
     private volatile int orderFloor;
+    private volatile int level = Build.FIRST_LEVEL;
 
-    DirectoryStateMachine(Genesis genesis) {
+    DirectoryStateMachine(Genesis genesis, Build build) {
+        this.build = build;
         accounts = new Accounts(genesis);
         cluster = genesis.cluster();
         topology = genesis.topology();
@@ -53,10 +63,14 @@ final class DirectoryStateMachine {
         return topology;
     }
 
+    int level() {
+        return level;
+    }
+
     /** Whether the record's evidence holds and it says something new. Any thread may ask. */
     boolean wants(DirectoryRecord record, Proofs proofs, long version) {
         Topology now = topology;
-        return switch (record) {
+        return build.levelOf(record) <= level && switch (record) {
             case DirectoryRecord.Ordered signed -> {
                 SignedCommand command = openIfValid(signed);
                 yield command != null && outcomes.get(command.id()) == null;
@@ -94,7 +108,7 @@ final class DirectoryStateMachine {
             SignedCommand command = openIfValid(signed);
             if (command != null && outcomes.get(command.id()) == null) {
                 outcomes.put(new Outcome(command.id(), index, command.actor(), command.timeMillis(), signed.authority(),
-                        command.summary(), accounts.nextShard(), carryOut(command, signed.authority(), index)));
+                        command.summary(), accounts.nextShard(), carryOut(command, signed.authority(), proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {
@@ -125,9 +139,16 @@ final class DirectoryStateMachine {
                 + " has been retired; use the file that `hawser keys rotate --authority` rewrote");
         require(epoch >= orderFloor, () -> "authority " + epoch + " was reported stolen, and gives no more orders");
         try {
-            return WireReader.whole(signed.body(), SignedCommand::read);
+            SignedCommand command = WireReader.whole(signed.body(), SignedCommand::read);
+            for (Change change : command.changes()) {
+                require(build.levelOf(change) <= level, () -> "the order needs level " + build.levelOf(change)
+                        + ", and the cluster is at level " + level
+                        + "; upgrade every node, then run `hawser cluster upgrade`");
+            }
+            return command;
         } catch (MalformedException e) {
-            throw new CommandRefusedException("the order does not decode: " + e.getMessage());
+            throw new CommandRefusedException("the order does not decode (" + e.getMessage()
+                    + "); if this command is newer than the nodes, upgrade them first");
         }
     }
 
@@ -140,7 +161,7 @@ final class DirectoryStateMachine {
     }
 
     /** Returns why the order was refused, or null. */
-    private @Nullable String carryOut(SignedCommand command, int authority, long index) {
+    private @Nullable String carryOut(SignedCommand command, int authority, Proofs proofs, long index) {
         Accounts.Edit accounted = accounts.new Edit();
         TopologyEdit placed = new TopologyEdit(topology, index);
         try {
@@ -161,6 +182,7 @@ final class DirectoryStateMachine {
                     case Change.EndOrders _ -> require(placed.result().authorities().size() > authority + 1,
                             () -> "an authority cannot end its orders before it has a successor");
                     case Change.Place c -> placed.place(c);
+                    case Change.RaiseLevel c -> raise(c, command, proofs);
                     case Change.Remark _ -> {
                         // The order's outcome is its whole effect.
                     }
@@ -176,5 +198,23 @@ final class DirectoryStateMachine {
         }
         topology = placed.result();
         return null;
+    }
+
+    /** A node that was added after the consents were gathered has given none, so the order is refused. */
+    private void raise(Change.RaiseLevel raise, SignedCommand command, Proofs proofs) {
+        require(command.changes().size() == 1, () -> "a rise in level must be an order of its own");
+        require(raise.level() > level, () -> "the cluster is already at level " + level);
+        Hash statement = Change.RaiseLevel.digest(cluster, command.id(), raise.level());
+        Set<Integer> consenting = raise.consents().stream()
+                .filter(seal -> !proofs.isRetired(seal) && proofs.verifies(seal, statement)).map(Seal::node)
+                .collect(Collectors.toSet());
+        List<Integer> missing = topology.members().stream().map(NodeEntry::id).filter(id -> !consenting.contains(id))
+                .toList();
+        require(missing.isEmpty(), () -> "nodes " + missing + " have not shown that they know level " + raise.level()
+                + "; run the command again");
+        if (raise.level() > build.newestLevel()) {
+            throw new UnknownLevelException(raise.level(), build);
+        }
+        level = raise.level();
     }
 }

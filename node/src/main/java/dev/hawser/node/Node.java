@@ -9,6 +9,7 @@ import dev.hawser.api.pools.Resource;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
 import dev.hawser.node.config.Bundle;
@@ -35,6 +36,8 @@ import dev.hawser.storage.impl.LogStore;
 import dev.hawser.transport.Acceptor;
 import dev.hawser.transport.ClientPort;
 import dev.hawser.transport.ConnectionBuffers;
+import dev.hawser.transport.Protocol;
+import dev.hawser.transport.Sockets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,15 +72,20 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
     public static Node start(NodeConfig config) throws IOException {
-        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true);
+        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true, Build.CURRENT);
     }
 
     /** Starts a node on threads that the caller closes, after the node. */
     public static Node start(NodeConfig config, NodeThreads threads) throws IOException {
-        return new Node(config, threads, false);
+        return start(config, threads, Build.CURRENT);
     }
 
-    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads) throws IOException {
+    /** For tests of upgrades: the node acts as one of another build. */
+    public static Node start(NodeConfig config, NodeThreads threads, Build build) throws IOException {
+        return new Node(config, threads, false, build);
+    }
+
+    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads, Build build) throws IOException {
         if (ownsThreads) {
             onClose(threads);
         }
@@ -85,7 +93,7 @@ public final class Node implements NodeContext, AutoCloseable {
         try {
             NodeFiles.secure(config, alarms::raise);
             Bundle bundle = config.bundle();
-            Directory directory = new Directory(bundle.genesis(config.cluster()));
+            Directory directory = new Directory(bundle.genesis(config.cluster()), build);
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
@@ -133,7 +141,7 @@ public final class Node implements NodeContext, AutoCloseable {
                 buffers, refusals());
         // The port bounds its own connections, by who pays for them.
         onClose(new Acceptor(threads().network(), "clients", config.listenClient(), () -> keys().acceptClient(),
-                Integer.MAX_VALUE, secured -> wiring.keyRotation.relays.admit(secured, port::serve), refusals()));
+                Integer.MAX_VALUE, secured -> admit(secured, port), refusals()));
         onClose(new HttpServer(this));
         onClose(new ClientPortProbes(config.node(), engine(), threads().network().next(), () -> keys().dialPeer(),
                 config.failureTimeout()));
@@ -143,6 +151,13 @@ public final class Node implements NodeContext, AutoCloseable {
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
         closeOldKeysConnections(port);
+    }
+
+    private void admit(Sockets.Secured secured, ClientPort port) {
+        if (!Protocol.CLIENT.isAgreedOn(secured.channel())) {
+            alarms().refusedOldClient(secured.channel().remoteAddress());
+        }
+        wiring.keyRotation.relays.admit(secured, port::serve);
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.hawser.node;
 import dev.hawser.api.pools.Payer;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
@@ -58,6 +59,9 @@ final class Wiring implements Platform, LinkHost {
             engine = new Engine(settings, parts.keys().current().signer(), directory, store, this, firstBoot);
         } catch (RuntimeException e) {
             links.close();
+            if (e instanceof UnknownLevelException) {
+                throw new IOException(e.getMessage(), e);
+            }
             throw e;
         }
         keyRotation = new KeyRotation(parts, links, engine);
@@ -72,7 +76,13 @@ final class Wiring implements Platform, LinkHost {
 
     private long step() {
         long began = System.nanoTime();
-        long nanos = engine.step();
+        long nanos;
+        try {
+            nanos = engine.step();
+        } catch (UnknownLevelException e) {
+            // A restart does not mend it.
+            throw new UncheckedIOException(new IOException(e.getMessage(), e));
+        }
         parts.latencies().loopTurns().record(System.nanoTime() - began);
         if (store.health() == Store.Health.FAILED) {
             throw store.needsReopening()

@@ -1,6 +1,7 @@
 package dev.hawser.proof;
 
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
@@ -27,7 +28,12 @@ final class DirectoryAudit {
 
     void accept(Delta delta) {
         boolean followsConfirmed = confirmed == directory.version();
-        Directory.Applied applied = directory.apply(delta);
+        Directory.Applied applied;
+        try {
+            applied = directory.apply(delta);
+        } catch (UnknownLevelException newer) {
+            throw new ProofException(String.valueOf(newer.getMessage()));
+        }
         Rejection rejection = applied.rejection();
         if (rejection != null || delta.entries().getLast().index() > directory.version()) {
             throw ProofException.at(Shards.DIRECTORY, directory.version() + 1,

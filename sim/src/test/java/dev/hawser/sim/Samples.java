@@ -98,6 +98,7 @@ public final class Samples {
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.Remark("remark"), new Change.EndOrders(),
+                new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }
 

@@ -139,8 +139,11 @@ public final class Admin implements AutoCloseable {
     }
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
+        return carryOut(draft(changes));
+    }
+
+    Outcome carryOut(SignedCommand command) throws InterruptedException {
         evidence.requireConfirmed();
-        SignedCommand command = draft(changes);
         Outcome outcome = submit(command.id(), sign(command));
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
@@ -159,7 +162,15 @@ public final class Admin implements AutoCloseable {
     }
 
     static SignedCommand draft(List<? extends Change> changes) {
-        return new SignedCommand(Id128.random(RANDOM), actor(), System.currentTimeMillis(), List.copyOf(changes));
+        return draft(newOrderId(), changes);
+    }
+
+    static Id128 newOrderId() {
+        return Id128.random(RANDOM);
+    }
+
+    static SignedCommand draft(Id128 id, List<? extends Change> changes) {
+        return new SignedCommand(id, actor(), System.currentTimeMillis(), List.copyOf(changes));
     }
 
     private byte[] sign(SignedCommand command) {

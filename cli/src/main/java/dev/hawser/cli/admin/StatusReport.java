@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
-        int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards) {
+        int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
     record NodeRow(int id, String zone, String state, int keyEpoch, Map<String, Long> rejected,
             Map<Integer, Map<String, Long>> rejectedFrom, String address, int replicas, int leads,
             @Nullable Long directoryVersion,
-            List<String> alarms, @Nullable String error) {}
+            List<String> alarms, @Nullable String error, @Nullable String version, @Nullable Integer newestLevel) {}
 
     record ShardRow(int id, @Nullable Integer leader, long term, List<Integer> members, boolean serving, long commit,
             @Nullable List<Integer> movingTo) {}
@@ -48,7 +48,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                 status.topology().authorityFloor(), status.directory().tenants(),
                 status.topology().nodes().stream()
                         .map(node -> row(status, node, replicas[node.id()], leads[node.id()])).toList(),
-                row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList());
+                row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList(),
+                status.level());
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {
@@ -58,11 +59,11 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
         if (report == null) {
             return new NodeRow(node.id(), spec.zone(), state, node.removed() ? 0 : KeyRank.epoch(node.keyFloor()),
                     Map.of(), Map.of(), spec.client(), replicas, leads, null, List.of(),
-                    status.silent().get(node.id()));
+                    status.silent().get(node.id()), null, null);
         }
         return new NodeRow(node.id(), spec.zone(), state, KeyRank.epoch(report.keyRank()), report.rejected(),
-                report.rejectedFrom(), spec.client(), replicas, leads, report.directoryVersion(), report.alarms(),
-                null);
+                report.rejectedFrom(), spec.client(), replicas, leads, report.directoryVersion(), report.alarms(), null,
+                report.version().release(), report.version().newestLevel());
     }
 
     private static ShardRow row(ShardStatus shard) {

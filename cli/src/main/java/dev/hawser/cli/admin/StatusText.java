@@ -34,6 +34,12 @@ final class StatusText {
                 lines.add("%-8s %s".formatted("", finding.advice()));
             }
         }
+        if (members.stream().allMatch(node -> node.newestLevel() != null && node.newestLevel() > report.level())) {
+            lines.add("");
+            lines.add("The cluster is at level " + report.level()
+                    + ", and every node knows a higher one. `hawser cluster upgrade` raises it.");
+        }
+
         List<NodeRow> shown = allNodes || members.size() <= MOST_NODES
                 ? members
                 : members.stream().filter(node -> !node.state().equals("up")).limit(MOST_NODES).toList();
@@ -58,9 +64,11 @@ final class StatusText {
     }
 
     private static List<String> nodeTable(List<NodeRow> nodes) {
-        return table("NODE ZONE STATE ADDRESS KEY SHARDS LEADS" + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
+        return table(
+                "NODE ZONE STATE ADDRESS KEY SHARDS LEADS VERSION" + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
                 nodes.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
-                        node.keyEpoch(), node.replicas(), node.leads(), rejections(List.of(node)))).toList());
+                        node.keyEpoch(), node.replicas(), node.leads(), Objects.toString(node.version(), "-"),
+                        rejections(List.of(node)))).toList());
     }
 
     /** Empty if there are none that need attention. */

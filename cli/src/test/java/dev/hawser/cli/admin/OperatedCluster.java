@@ -11,6 +11,7 @@ import dev.hawser.cli.Main;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.Json;
+import dev.hawser.directory.Build;
 import dev.hawser.node.Node;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.ClusterFounder;
@@ -73,8 +74,12 @@ final class OperatedCluster implements AutoCloseable {
     }
 
     void start(int... nodes) throws IOException {
+        start(Build.CURRENT, nodes);
+    }
+
+    void start(Build build, int... nodes) throws IOException {
         for (int node : nodes) {
-            running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads));
+            running.put(node, Node.start(NodeConfig.load(new Bundle(bundle(node)).config()), threads, build));
         }
     }
 

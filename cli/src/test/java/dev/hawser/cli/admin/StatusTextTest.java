@@ -23,10 +23,10 @@ class StatusTextTest {
 
     private static String text(int nodes, Map<String, Long> rejected) {
         List<StatusReport.NodeRow> rows = IntStream.rangeClosed(1, nodes).mapToObj(id -> new StatusReport.NodeRow(id,
-                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null)).toList();
+                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null, "dev", 1)).toList();
         StatusReport.ShardRow shard = new StatusReport.ShardRow(0, 1, 1, List.of(1), true, 1, null);
         return String.join("\n", StatusText.lines(
-                new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard)),
+                new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard), 1),
                 false, false));
     }
 }

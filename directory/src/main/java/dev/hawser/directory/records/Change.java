@@ -5,6 +5,10 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
@@ -70,6 +74,19 @@ public sealed interface Change {
     /** Changes nothing: it puts on the audit list what an operator did straight at a node. */
     record Remark(String text) implements Change {}
 
+    /**
+     * Raises the cluster's level. It stands alone in its order. Its encoding and its rules can never change, since an older
+     * build must reach the same verdict on it, and stop.
+     *
+     * @param consents a seal of {@link #digest} by every node that has not been removed
+     */
+    record RaiseLevel(int level, List<Seal> consents) implements Change {
+        /** What a node seals if it knows the level. It names the order, so that it cannot be kept for a later one. */
+        public static Hash digest(Hash cluster, Id128 order, int level) {
+            return Sha256.of(order.write(cluster.write(Domain.LEVEL.begin())).number(level));
+        }
+    }
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
@@ -88,6 +105,7 @@ public sealed interface Change {
             case Place c -> Shards.write(c.shard(), out.u8(12)).number(c.replaces()).numbers(c.voters());
             case Remark c -> out.u8(13).string(c.text());
             case EndOrders _ -> out.u8(14);
+            case RaiseLevel c -> out.u8(15).number(c.level()).list(c.consents(), Seal::write);
         }
     }
 
@@ -108,6 +126,7 @@ public sealed interface Change {
             case 12 -> new Place(Shards.read(in), in.smallNumber(), in.numbers(Shards.MAX_MEMBERS));
             case 13 -> new Remark(in.string());
             case 14 -> new EndOrders();
+            case 15 -> new RaiseLevel(in.smallNumber(), in.list(Integer.MAX_VALUE, Seal::read));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -131,6 +150,7 @@ public sealed interface Change {
             case Place c -> "place " + (c.shard() == Shards.DIRECTORY ? "the directory" : "shard " + c.shard())
                     + " on " + c.voters();
             case Remark c -> c.text();
+            case RaiseLevel c -> "raise the level to " + c.level();
             case EndOrders _ -> "end this authority's orders";
         };
     }

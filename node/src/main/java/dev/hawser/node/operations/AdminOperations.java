@@ -6,12 +6,14 @@ import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Listings;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
@@ -70,6 +72,8 @@ public final class AdminOperations {
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
         operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
+        operations.registerForAdmins(AdminClient.CONSENT,
+                (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANTS, operations.onceCurrent(listing(admin.directory::tenants,
@@ -100,7 +104,14 @@ public final class AdminOperations {
         return new NodeStatus(report.node(), report.boot(), node.keys().rank(), report.directoryVersion(), PROCESS,
                 cpuNanos, report.electionsWon(), engine.store().health() == Store.Health.FULL, report.unreachable(),
                 byReason, bySender, alarms,
-                report.replicas().stream().map(AdminOperations::replicaStatus).toList());
+                report.replicas().stream().map(AdminOperations::replicaStatus).toList(),
+                new NodeVersion(directory.build().version(), directory.build().newestLevel(), directory.level()));
+    }
+
+    private Reply consent(Id128 order, int level) {
+        return level > directory.build().newestLevel()
+                ? Reply.Failure.of(ErrorCode.BAD_REQUEST, "it knows levels up to " + directory.build().newestLevel())
+                : result(engine.signer().seal(Change.RaiseLevel.digest(directory.cluster(), order, level))::write);
     }
 
     private DirectoryView view() {

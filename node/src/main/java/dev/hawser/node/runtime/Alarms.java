@@ -47,7 +47,7 @@ public final class Alarms {
     }
 
     /** Only logged, so that one tenant's old program does not make the cluster unhealthy. */
-    synchronized void refusedOldClient(SocketAddress from) {
+    public synchronized void refusedOldClient(SocketAddress from) {
         if (System.nanoTime() - oldClientLoggedAt >= REPEAT_NANOS) {
             oldClientLoggedAt = System.nanoTime();
             log("the client at " + from + " is refused: it " + Protocol.CLIENT.mismatch());

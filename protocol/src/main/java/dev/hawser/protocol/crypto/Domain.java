@@ -33,6 +33,7 @@ public enum Domain {
     TENANT_SALT("hw2.tenant-salt"),
     TENANT_LEAF("hw2.tenant"),
     TENANT_BRANCH("hw2.tenant-branch"),
+    LEVEL("hw2.level"),
     CHECKED("hw1.checked");
     // @formatter:on
 

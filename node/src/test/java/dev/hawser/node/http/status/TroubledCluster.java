@@ -3,6 +3,7 @@ package dev.hawser.node.http.status;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.topology.AuthorityKey;
@@ -77,6 +78,7 @@ final class TroubledCluster {
         return new NodeStatus(node, 1, KeyRank.of(0, node > 420 ? 1 : 2), 1234, node, 0, 0, false,
                 topology.shardPeers(node).stream().filter(TroubledCluster::isDown).toList(), reasons,
                 reasons.isEmpty() ? Map.of() : Map.of(node / 80 + 1, reasons),
-                node == 5 ? List.of("`" + MARKUP + "` " + "x".repeat(400)) : List.of(), replicas);
+                node == 5 ? List.of("`" + MARKUP + "` " + "x".repeat(400)) : List.of(), replicas,
+                new NodeVersion("dev", 1, 1));
     }
 }

@@ -1,0 +1,24 @@
+package dev.hawser.directory;
+
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What a build of Hawser knows. A cluster's level fixes which kinds of record its directory may hold, so that nodes of
+ * different builds apply the same ones. Only tests make another build than {@link #CURRENT}.
+ *
+ * @param version the release, for people
+ * @param newestLevel it knows every level from {@link #FIRST_LEVEL} to this
+ * @param kindLevels for each kind of {@code Change} or directory record that came after the first level, its level
+ */
+public record Build(String version, int newestLevel, Map<Class<?>, Integer> kindLevels) {
+    /** Of every genesis. */
+    public static final int FIRST_LEVEL = 1;
+    public static final Build CURRENT = new Build(
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), 1, Map.of());
+
+    /** The lowest level at which a change or a record has any effect. */
+    int levelOf(Object changeOrRecord) {
+        return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);
+    }
+}
