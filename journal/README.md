@@ -56,3 +56,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [How the log reaches the disk](write-path.md)
 - [Recovering from a stolen authority](a-stolen-authority.md)
 - [Files as they arrive](files-as-they-arrive.md)
+- [One account of memory, and shares of each pool](shared-pools.md)

@@ -7,6 +7,7 @@ import dev.hawser.api.pools.Payer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LoopShareTest {
@@ -52,10 +54,32 @@ class LoopShareTest {
             int waitedFor = hogReadsWaitedFor.get(60, TimeUnit.SECONDS);
             assertTrue(waitedFor < HOG_CONNECTIONS / 4, "the neighbour waited for " + waitedFor + " reads");
         } finally {
-            for (Socket socket : sockets) {
-                socket.close();
+            stop(loop);
+        }
+    }
+
+    @Test
+    void allWaitingConnectionsAreAcceptedInOneRound() throws Exception {
+        EventLoopGroup loop = Sockets.loops("test", 1);
+        AtomicInteger accepted = new AtomicInteger();
+        CompletableFuture<Integer> inFirstRound = new CompletableFuture<>();
+        CompletableFuture<Void> dialled = new CompletableFuture<>();
+        try {
+            InetSocketAddress address = (InetSocketAddress) Sockets.listen(loop, "a test", "127.0.0.1:0", channel -> {
+                if (accepted.getAndIncrement() == 0) {
+                    dialled.join();
+                    loop.execute(() -> inFirstRound.complete(accepted.get()));
+                }
+                return false;
+            }, new ChannelInboundHandlerAdapter()).localAddress();
+            for (int i = 0; i < HOG_CONNECTIONS; i++) {
+                sockets.add(new Socket(address.getAddress(), address.getPort()));
             }
-            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            dialled.complete(null);
+            assertTrue(inFirstRound.get(60, TimeUnit.SECONDS) > HOG_CONNECTIONS / 2, "accepted " + inFirstRound.get());
+        } finally {
+            dialled.complete(null);
+            stop(loop);
         }
     }
 
@@ -69,6 +93,13 @@ class LoopShareTest {
         }
         channel.runPendingTasks();
         assertEquals(List.of("hog", "neighbour", "hog", "hog"), written);
+    }
+
+    private void stop(EventLoopGroup loop) throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     private void ask(int connection) throws IOException {
