@@ -63,3 +63,8 @@ We looked for a rule that picks the honest one of such a pair. There is none: ea
 
 What is left is a client that hears only retired majorities and has an old profile. Nothing that it receives differs from
 the past, so no design without an online, expiring authority can help it.
+
+**Slow nodes looked like an idle client.** Torture on a saturated machine, with round trips of up to 2.2 s, ended 6 of 7
+runs with "no majority answers", though nobody had refused. A renewal that was asked for at 2 s came back after the lease
+had ended. That gap was taken for idleness, so the client waited for all five members again, and for ever. Idleness is now
+judged by when the client last *asked*, and a slow node is asked more often, with the questions overlapping.

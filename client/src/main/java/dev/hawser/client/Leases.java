@@ -36,7 +36,7 @@ final class Leases {
     }
 
     private static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS);
-    private static final long RENEW_NANOS = LEASE_NANOS / 2;
+    private static final long QUICKEST_RENEWAL_NANOS = LEASE_NANOS / 16;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** For how long after an idle spell a majority is not enough, if another member may yet dispute it. */
     private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -45,14 +45,18 @@ final class Leases {
     private static final class Witness {
         long confirmedNanos;
         long confirmedMillis;
-        /** When the present unbroken run of confirmations began. */
+        /** When it first confirmed after the client's last idle spell. */
         long since;
         Map<Integer, Long> keyFloors = Map.of();
         Map<Integer, Long> generationFloors = Map.of();
         long askedAt;
         long askedAtMillis;
         long askAgainAt;
-        boolean asking;
+        long roundTripNanos;
+        /** Counts the client's idle spells, so that an answer from before one does not end the hearing after it. */
+        int spell;
+        /** The last spell after which it has confirmed. */
+        int confirmedInSpell;
         /** Whether this is the first time that it is asked since the client was idle. */
         boolean awaited;
         Reply.@Nullable Failure refusal;
@@ -66,7 +70,11 @@ final class Leases {
 
         /** A question from before the client slept does not count: the node is about to be asked again. */
         boolean isAwaited(long nanos, long millis) {
-            return awaited || nanos - askedAt >= LEASE_NANOS || millis - askedAtMillis >= Lease.MILLIS;
+            return awaited || wasNeglected(nanos, millis);
+        }
+
+        boolean wasNeglected(long nanos, long millis) {
+            return nanos - askedAt >= LEASE_NANOS || millis - askedAtMillis >= Lease.MILLIS;
         }
 
         boolean isFresh(long nanos, long millis) {
@@ -88,7 +96,7 @@ final class Leases {
         this.answered = answered;
     }
 
-    /** Asks those of the shard's members whose confirmations are half spent. */
+    /** Asks those of the shard's members that are due. */
     void renew(int shard) {
         long nanos = ioThread.now();
         long millis = ioThread.io.wallMillis();
@@ -97,8 +105,7 @@ final class Leases {
             List<Integer> voters = generations.get(i);
             for (int j = 0; j < voters.size(); j++) {
                 Witness witness = witness(voters.get(j), nanos);
-                if (!witness.asking && (nanos - witness.askAgainAt >= 0
-                        || (witness.refusal == null && millis - witness.confirmedMillis >= Lease.MILLIS / 2))) {
+                if (nanos - witness.askAgainAt >= 0 || millis - witness.askedAtMillis >= Lease.MILLIS / 2) {
                     ask(voters.get(j), witness, nanos, millis);
                 }
             }
@@ -210,19 +217,22 @@ final class Leases {
         if (channel == null) {
             return;
         }
-        witness.asking = true;
-        witness.awaited = nanos - witness.askedAt >= LEASE_NANOS
-                || (witness.refusal == null && !witness.isFresh(nanos, millis));
+        if (witness.wasNeglected(nanos, millis)) {
+            witness.awaited = true;
+            witness.spell++;
+        }
+        int spell = witness.spell;
         witness.askedAt = nanos;
         witness.askedAtMillis = millis;
+        // A slow answer leaves less of its lease, so the questions then overlap.
+        witness.askAgainAt = nanos + Math.max(QUICKEST_RENEWAL_NANOS, (LEASE_NANOS - witness.roundTripNanos) / 2);
         Runnable ended = () -> {
-            witness.asking = false;
-            witness.awaited = false;
+            witness.awaited &= witness.spell != spell;
             answered.accept(node);
         };
         ioThread.probe(channel, new Request.Confirm(routingTable.map().version()), reply -> {
             if (reply instanceof Reply.Confirmation confirmation) {
-                note(witness, confirmation, nanos, millis);
+                note(witness, confirmation, nanos, millis, spell);
                 if (confirmation.provableMap() > routingTable.map().version()) {
                     fetcher.fetch(channel, ended);
                     return;
@@ -236,13 +246,14 @@ final class Leases {
         });
     }
 
-    private void note(Witness witness, Reply.Confirmation confirmation, long askedNanos, long askedMillis) {
-        if (!witness.isFresh(ioThread.now(), ioThread.io.wallMillis())) {
+    private void note(Witness witness, Reply.Confirmation confirmation, long askedNanos, long askedMillis, int spell) {
+        if (witness.confirmedInSpell != spell) {
+            witness.confirmedInSpell = spell;
             witness.since = ioThread.now();
         }
+        witness.roundTripNanos = ioThread.now() - askedNanos;
         witness.confirmedNanos = askedNanos;
         witness.confirmedMillis = askedMillis;
-        witness.askAgainAt = askedNanos + RENEW_NANOS;
         witness.keyFloors = bySubject(confirmation.keys());
         witness.generationFloors = bySubject(confirmation.generations());
         witness.refusal = null;

@@ -92,6 +92,25 @@ class ClientTrustTest {
         });
     }
 
+    /** Each confirmation then arrives after the one before has run out, which must not pass for an idle spell. */
+    @Test
+    void aClientIsServedWhileRoundTripsTakeOverHalfALease() {
+        Stage.play(stage -> {
+            Application client = served(stage, new Applications(stage.world));
+            List<Invocation> calls = new ArrayList<>();
+            for (int step = 0; step < 300; step++) {
+                for (Machine machine : stage.nodes) {
+                    client.io.lag(machine.node, Math.min(step * 20L, 1300 + 70L * machine.node) * MILLI);
+                }
+                calls.add(client.call(stage.newAppend()));
+                stage.run(100 * MILLI);
+            }
+            for (Invocation call : calls) {
+                assertInstanceOf(Reply.Appended.class, outcome(stage, call), call.toString());
+            }
+        });
+    }
+
     @Test
     void aMembersAnswerFromBeforeAPauseDoesNotEndItsHearing() {
         Stage.play(stage -> {
