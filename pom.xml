@@ -63,6 +63,11 @@
         <version>2.5.0</version>
         <classifier>${accp.platform}</classifier>
       </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.4.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

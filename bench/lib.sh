@@ -121,9 +121,9 @@ report() {
     jq -r --arg name "$label" --arg rate "$(<"$work/$1.rate")" --arg note "${2:-}" -f "$bench/line.jq" "$work/$1.json"
 }
 
-# tool NAME ARGUMENTS...: runs NAME.java with Hawser's classes.
+# tool NAME ARGUMENTS...: runs that class of lab/attack.
 tool() {
-    "$(jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "$bench/../.cache/builds/current/lib/*" "$bench/$1.java" "${@:2}"
+    "$(jdk)/bin/java" --enable-native-access=ALL-UNNAMED -cp "$bench/../.cache/builds/current/lib/*" "dev.hawser.lab.attack.$1" "${@:2}"
 }
 
 jdk() { "$bench/../dist/src/main/bin/find-java"; }

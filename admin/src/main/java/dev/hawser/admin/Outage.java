@@ -12,7 +12,7 @@ import java.util.Set;
  * @param missing members that did not answer
  * @param unsure members that have restarted, and cannot tell whether their disks are old copies
  * @param blank members that know they have lost data
- * @param lacking how many more sure members a majority takes
+ * @param lacking how many more recovered members a majority takes
  * @param full members whose disks are full, if no majority is lacking and yet too few have room
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
  */

@@ -55,7 +55,7 @@ public record ProofCalls(HawserClient client, String tenant) {
         return call(node, CHECKPOINT, request().number(shard), Checkpoint::read);
     }
 
-    /** At any node: what a verifier needs in order to judge checkpoints with these claims. */
+    /** At any node: what a verifier needs in order to judge checkpoints with these bodies. */
     public CompletableFuture<TrustEvidence> evidence(int node, List<CheckpointBody> bodies) {
         return call(node, GROUNDS, request().list(bodies, CheckpointBody::write), TrustEvidence::read);
     }
@@ -64,7 +64,7 @@ public record ProofCalls(HawserClient client, String tenant) {
         return call(node, ATTEST, request().list(bodies, CheckpointBody::write), Seal::read);
     }
 
-    /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint's claim covers. */
+    /** At a replica of the shard: an {@link ExportPage} of entries that a checkpoint covers. */
     public CompletableFuture<byte[]> page(int node, CheckpointBody covering, long first, long last) {
         return client.callAsync(node, PAGE, covering.write(request()).number(first).number(last).toBytes());
     }

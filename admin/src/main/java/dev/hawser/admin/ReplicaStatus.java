@@ -17,7 +17,7 @@ import java.util.List;
 public record ReplicaStatus(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
         Configuration configuration,
         long commit, long last) {
-    /** Whether its voice counts towards a majority. */
+    /** Whether it counts towards a majority. */
     public boolean isRecovered() {
         return recoveryStatus == RecoveryStatus.RECOVERED || recoveryStatus == RecoveryStatus.VOUCHED;
     }

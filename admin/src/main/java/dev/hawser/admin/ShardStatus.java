@@ -41,7 +41,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
     }
 
-    /** The leader of the newest term, if a sure replica sees it at work; otherwise 0. */
+    /** The leader of the newest term, if a recovered replica sees it active; otherwise 0. */
     public int leader() {
         long term = term();
         return replicas.values().stream()
@@ -53,7 +53,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return replicas.values().stream().mapToLong(ReplicaStatus::commit).max().orElse(0);
     }
 
-    /** Whether a sure majority answered, and so did a leader whose appends can commit. */
+    /** Whether a recovered majority answered, and so did a leader whose appends can commit. */
     public boolean serving() {
         ReplicaStatus leader = replicas.get(leader());
         return leader != null && leader.writable() && survivesWithout(Set.of());
@@ -63,7 +63,7 @@ public record ShardStatus(int id, Placement placement, Map<Integer, ReplicaStatu
         return !serving() && survivesWithout(Set.of());
     }
 
-    /** Whether a majority of sure members, of those that answered, is left without these nodes. */
+    /** Whether a majority of recovered members, of those that answered, is left without these nodes. */
     public boolean survivesWithout(Set<Integer> nodes) {
         return electorates().stream().allMatch(voters -> voters.stream()
                 .filter(node -> !nodes.contains(node) && isRecovered(node)).count() >= Shards.majority(voters.size()));

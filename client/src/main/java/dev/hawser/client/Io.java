@@ -22,7 +22,7 @@ public interface Io extends Executor {
         /** Sends the request with {@code shown} in place of its key, or drops it if the connection has closed. */
         void send(long id, Request request, String shown);
 
-        /** Asks for a sign of life. */
+        /** Sends a ping. */
         void ping();
 
         /** When anything last arrived. Only its changes matter. */
@@ -30,7 +30,7 @@ public interface Io extends Executor {
 
         long unsentBytes();
 
-        /** The listener hears of it later. */
+        /** The listener is called later, never from within this call. */
         void close();
     }
 

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A client's threads, behind the door that checks requests and bounds their memory. */
+/** A client's I/O threads. Checks each request, bounds the memory in flight, and assigns it a thread. */
 final class IoThreadGroup {
     private static final System.Logger LOG = System.getLogger(IoThreadGroup.class.getName());
     /** A callback that never returns must not keep an application from ending. */
@@ -80,7 +80,7 @@ final class IoThreadGroup {
                 && (call.isForRecovery() || (shared.options().retiredKeysAccepted() && call.isForEnrolling())));
     }
 
-    /** A stream keeps to one lane, so that its appends leave in the order in which they were made. */
+    /** A stream keeps to one I/O thread, so that its appends leave in the order in which they were made. */
     private IoThread ioThreadFor(Request request) {
         int hash = 0;
         if (request instanceof Request.Append append) {

@@ -86,7 +86,7 @@ final class MetadataFetcher {
     private boolean locate(PendingCall call, String tenant, @Nullable String stream) {
         String key = call.request.key();
         ShardRange shards = locations.get(new Locations.Name(key, tenant));
-        // Joining a lookup that another lane has overtaken keeps this lane's calls in order.
+        // Joining a lookup that another I/O thread has overtaken keeps this I/O thread's calls in order.
         if (shards == null || (!pending.isEmpty() && pending.containsKey(question(call, tenant)))) {
             await(question(call, tenant), call);
             return false;

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's connection to one node, opened when first needed. It judges the node's health for every shard at once: a
- * node that refuses, hangs up or leaves pings unanswered is avoided until it is heard from again.
+ * One I/O thread's connection to one node, opened when first needed. It judges the node's health for every shard at
+ * once: a node that refuses, hangs up or leaves pings unanswered is avoided until it is heard from again.
  */
 final class NodeChannel implements NodeConnection.Listener {
     /** Told what became of calls. */
@@ -282,7 +282,7 @@ final class NodeChannel implements NodeConnection.Listener {
         if (failure instanceof ClosedChannelException) {
             return "it closed the connection";
         }
-        // Netty wraps the system's words in the call's name, its error number and the address again.
+        // Netty wraps the system's message in the call's name, its error number and the address again.
         return failure.getMessage() == null
                 ? failure.getClass().getSimpleName()
                 : failure.getMessage().replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ([^:]+).*", "$1");

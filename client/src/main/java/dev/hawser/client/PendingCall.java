@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One request on its way to an answer, over however many attempts. Once submitted, only its lane touches it. */
+/** One request on its way to an answer, over however many attempts. Once submitted, only its I/O thread touches it. */
 final class PendingCall {
     static final int NO_SHARD = Integer.MIN_VALUE;
 

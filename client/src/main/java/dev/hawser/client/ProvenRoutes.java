@@ -85,7 +85,7 @@ final class ProvenRoutes {
             }
             nextMap = ClusterMap.decode(encoded);
         }
-        // Later successions are not taken: only those that led to a signature have the directory's word behind them.
+        // Later successions are not taken: only those that led to a signature are confirmed by the directory.
         int used = certificate.seals().stream().filter(seal -> signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,

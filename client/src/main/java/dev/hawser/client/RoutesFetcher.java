@@ -152,7 +152,7 @@ final class RoutesFetcher {
         }
     }
 
-    /** A node may have newer routes than this lane. */
+    /** A node may have newer routes than this I/O thread. */
     void mayBeStale(NodeChannel channel) {
         if (ioThread.now() - fetchedAt >= WHEN_STALE_NANOS) {
             fetch(channel, () -> {});

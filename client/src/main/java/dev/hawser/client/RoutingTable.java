@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's links to the nodes of the proven routes, and which of them a call should try next. */
+/** One I/O thread's links to the nodes of the proven routes, and which of them a call should try next. */
 final class RoutingTable {
     private static final int MAX_SEEDS_ASKED = 8;
     /** Of a node's shards, how many with different members may be asked about it besides the directory. */

@@ -20,7 +20,7 @@ final class Voter {
         if (ballot.electorate().generation() < replica.host.membership().settledGeneration(replica.shard)) {
             return Rejection.NOT_MEMBER;
         }
-        long provenTerm = !ballot.preVote() ? ballot.term() : ballot.term() - 1;
+        long provenTerm = ballot.preVote() ? ballot.term() - 1 : ballot.term();
         if (provenTerm < replica.term()) {
             return Terms.refuse(replica, ballot.candidate(), provenTerm);
         }

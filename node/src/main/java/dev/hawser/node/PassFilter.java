@@ -15,7 +15,10 @@ import dev.hawser.transport.Identity;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One way into a node. It turns away a {@link Pass} that is for another; the directory says whether one is genuine. */
+/**
+ * Filters one entry point's requests. It refuses a {@link Pass} that is for another; the directory says whether one is
+ * genuine.
+ */
 final class PassFilter implements ClientPort.Handler {
     private static final Reply NOT_FOR_HERE = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
             "that pass is for another node, certificate or port");

@@ -21,7 +21,7 @@ public record Attestation(String tenant, Id128 id, ShardRange shards, List<Seats
     /** One generation of one shard. */
     public record Seats(int shard, int generation, List<Integer> voters) {}
 
-    /** Returns null if this copy of the directory does not yet know a generation that a claim names. */
+    /** Returns null if this copy of the directory does not yet know a generation that a checkpoint names. */
     public static @Nullable Attestation of(Directory directory, Tenant tenant, List<CheckpointBody> bodies) {
         List<Seats> seats = new ArrayList<>();
         for (CheckpointBody body : bodies) {

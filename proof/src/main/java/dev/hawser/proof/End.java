@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One member's answer to an export's challenge: when it saw the challenge, its shard had committed nothing past this
- * position. It finds the position as for a fresh read, so an old disk or a seat that it has lost gives no answer.
+ * position. It finds the position by a quorum read, so an old disk or a seat that it has lost gives no answer.
  *
  * @param timeMillis its clock when it saw the challenge
  */

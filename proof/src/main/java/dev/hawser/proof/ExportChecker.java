@@ -38,7 +38,7 @@ public final class ExportChecker {
         return head;
     }
 
-    /** The claims of the shards that are still to come, the current one first. */
+    /** The checkpoint bodies of the shards that are still to come, the current one first. */
     public List<CheckpointBody> unfinished() {
         return List.copyOf(unfinished);
     }

@@ -54,7 +54,7 @@ final class Members {
         signers.requireMajority(voters, checkpoint.seals(), what);
     }
 
-    /** Requires that a majority of the claim's generation answered the challenge, and none from past the claim. */
+    /** Requires that a majority of the checkpoint's generation answered the challenge, and none from past it. */
     void requireEnds(CheckpointBody body, String challenge, List<End> ends) {
         String what = "the end of shard " + body.shard();
         ends.forEach(end -> requireEnd(body, challenge, end));

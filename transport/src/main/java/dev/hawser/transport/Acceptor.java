@@ -83,7 +83,9 @@ public final class Acceptor implements AutoCloseable {
         open.stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
     }
 
-    /** A connection until it is authenticated. It gets a TLS engine only once it has begun to speak TLS. */
+    /**
+     * A connection until it is authenticated. It gets a TLS engine only once it has sent the start of a TLS handshake.
+     */
     private final class Stranger extends ChannelInboundHandlerAdapter implements HandshakeBudget.Waiter {
         private final Channel channel;
         private final InetAddress source;

@@ -1,5 +1,6 @@
 package dev.hawser.transport;
 
+import dev.hawser.api.pools.TokenBucket;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds one port's unauthenticated connections in number and rate, without letting them shut others out.
  *
- * <p>A newcomer is never turned away for lack of room: the oldest silent connection makes way. A handshake that
- * succeeds uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own.
+ * <p>A new connection is never refused for lack of room: the oldest silent one is evicted. A handshake that succeeds
+ * uses a tenth as much of the rate as one that fails, and a host that has authenticated before has a rate of its own.
  */
 public final class HandshakeBudget {
     static final int MAX_WAITING = 512;
@@ -30,43 +31,21 @@ public final class HandshakeBudget {
         void refuse(Refusal refusal);
     }
 
-    private static final class Bucket {
-        private long creditNanos = BURST * NANOS_EACH;
-        private long filledAt;
-        private boolean used;
-
-        boolean isEmpty(long now) {
-            give(used ? now - filledAt : 0);
-            used = true;
-            filledAt = now;
-            return creditNanos < NANOS_EACH;
-        }
-
-        /** May go into debt, which is how long the taker must wait. */
-        long take(long now, long patienceNanos) {
-            long wait = isEmpty(now) ? NANOS_EACH - creditNanos : 0;
-            if (wait > patienceNanos) {
-                return REFUSED;
-            }
-            creditNanos -= NANOS_EACH;
-            return wait;
-        }
-
-        void give(long nanos) {
-            creditNanos = Math.min(creditNanos + nanos, BURST * NANOS_EACH);
-        }
-    }
-
     private final Set<Waiter> silent = new LinkedHashSet<>();
-    private final Map<Waiter, Bucket> shaking = new LinkedHashMap<>();
+    private final Map<Waiter, TokenBucket> shaking = new LinkedHashMap<>();
     /** Apart from those that shake hands, which would otherwise be evicted before their turn came. */
-    private final Map<Waiter, Bucket> reserved = new HashMap<>();
-    private final Bucket strangers = new Bucket();
-    private final Map<InetAddress, Bucket> known = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Waiter, TokenBucket> reserved = new HashMap<>();
+    private final TokenBucket strangers = new TokenBucket();
+    private final Map<InetAddress, TokenBucket> known = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Whether a handshake from that host would be refused now. */
     synchronized boolean isSpent(InetAddress source, long now) {
-        return known.getOrDefault(source, strangers).isEmpty(now);
+        return waitNanos(known.getOrDefault(source, strangers), now) > 0;
+    }
+
+    /** How long until the bucket has room for one more handshake. */
+    private static long waitNanos(TokenBucket bucket, long now) {
+        return Math.max(0, bucket.debtNanos(now) - (BURST - 1) * NANOS_EACH);
     }
 
     void arrived(Waiter waiter) {
@@ -92,11 +71,13 @@ public final class HandshakeBudget {
     /** The nanoseconds after which the connection may {@link #start}, or {@link #REFUSED}. */
     public synchronized long reserve(Waiter waiter, long now, long patienceNanos) {
         silent.remove(waiter);
-        Bucket bucket = known.getOrDefault(waiter.source(), strangers);
-        long wait = bucket.take(now, patienceNanos);
-        if (wait != REFUSED) {
-            reserved.put(waiter, bucket);
+        TokenBucket bucket = known.getOrDefault(waiter.source(), strangers);
+        long wait = waitNanos(bucket, now);
+        if (wait > patienceNanos) {
+            return REFUSED;
         }
+        bucket.take(NANOS_EACH, now);
+        reserved.put(waiter, bucket);
         return wait;
     }
 
@@ -113,11 +94,11 @@ public final class HandshakeBudget {
 
     /** Refunds most of the handshake, and returns how many connections are still unauthenticated. */
     public synchronized int succeeded(Waiter waiter) {
-        Bucket bucket = shaking.remove(waiter);
+        TokenBucket bucket = shaking.remove(waiter);
         if (bucket != null) {
-            bucket.give(NANOS_EACH - NANOS_EACH / 10);
+            bucket.refund(NANOS_EACH - NANOS_EACH / 10);
         }
-        known.computeIfAbsent(waiter.source(), host -> new Bucket());
+        known.computeIfAbsent(waiter.source(), host -> new TokenBucket());
         if (known.size() > KNOWN_HOSTS) {
             removeOldest(known.keySet());
         }
@@ -137,9 +118,9 @@ public final class HandshakeBudget {
     public synchronized void left(Waiter waiter) {
         silent.remove(waiter);
         shaking.remove(waiter);
-        Bucket unused = reserved.remove(waiter);
+        TokenBucket unused = reserved.remove(waiter);
         if (unused != null) {
-            unused.give(NANOS_EACH);
+            unused.refund(NANOS_EACH);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Where one port's connections stay until they show a valid key, and so have someone to pay for them. A newcomer always
+ * Where one port's connections stay until they show a valid key, and so have someone to pay for them. A new one always
  * gets in, however many connections tenants hold: the one that has been quiet longest makes way. Thread-safe.
  */
 public final class Lobby {

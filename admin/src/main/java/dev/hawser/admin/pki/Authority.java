@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 
 /**
- * One epoch of a cluster's root of trust: an Ed25519 key for enrolments and orders, and a P-256 certificate authority.
- * Its secrets live only in the {@link AuthorityFile}.
+ * One epoch of a cluster's root of trust: an Ed25519 key for key certificates and commands, and a P-256 certificate
+ * authority. Its secrets live only in the {@link AuthorityFile}.
  *
  * @param crossChain this CA certified by the one before it, that one by its predecessor, and so on, so that whoever
  *     trusts an earlier authority accepts this one's nodes

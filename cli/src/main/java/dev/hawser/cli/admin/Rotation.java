@@ -51,8 +51,8 @@ final class Rotation {
     }
 
     /**
-     * The key that a node says it uses, or 0. It can be ahead of the directory by a few enrolments. A rank that no
-     * authority can have issued is ignored, as it would get the whole order refused.
+     * The key that a node says it uses, or 0. It can be ahead of the directory by a few key certificates. A rank that
+     * no authority can have issued is ignored, as it would get the whole order refused.
      */
     static long rankInUse(Topology topology, int node, @Nullable NodeStatus report) {
         long rank = report == null ? 0 : report.keyRank();

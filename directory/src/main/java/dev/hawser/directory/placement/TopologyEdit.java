@@ -57,8 +57,8 @@ public final class TopologyEdit {
     }
 
     /**
-     * Only the operator can see which members are up and sure. That check holds unless another removal has overtaken
-     * it, and no check lets a shard be left with a majority removed.
+     * Only the operator can see which members are up and recovered. That check holds unless another removal has
+     * overtaken it, and no check lets a shard be left with a majority removed.
      */
     public void remove(Change.RemoveNode change) {
         int id = member(change.node()).id();

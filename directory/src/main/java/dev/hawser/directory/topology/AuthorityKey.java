@@ -28,7 +28,7 @@ public record AuthorityKey(int epoch, VerifyingKey key, byte[] certificate, byte
                 KeyCertificate.issue(cluster, predecessor, 0, KeyRank.of(epoch, 0), key).signature());
     }
 
-    /** The previous authority's word that this one follows it, as an enrolment of node 0. Null for epoch 0. */
+    /** The previous authority's signature on this one, as a key certificate of node 0. Null for epoch 0. */
     public @Nullable KeyCertificate succession() {
         return endorsement.length == SigningKey.SIGNATURE_BYTES
                 ? new KeyCertificate(0, KeyRank.of(epoch, 0), key, endorsement)

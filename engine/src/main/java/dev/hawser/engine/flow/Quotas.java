@@ -1,5 +1,6 @@
 package dev.hawser.engine.flow;
 
+import dev.hawser.api.pools.TokenBucket;
 import dev.hawser.protocol.ids.Id128;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,18 +9,17 @@ import java.util.Map;
 public final class Quotas {
     private static final long BURST_NANOS = 1_000_000_000;
 
-    /** When each tenant will have paid for what it has sent. */
-    private final Map<Id128, Long> paidAt = new HashMap<>();
+    private final Map<Id128, TokenBucket> buckets = new HashMap<>();
 
     public boolean spend(Id128 tenant, long bytesPerSecond, int bytes, long now) {
         if (bytesPerSecond == 0) {
             return true;
         }
-        long owed = Math.max(0, paidAt.getOrDefault(tenant, now) - now);
-        if (owed > BURST_NANOS) {
+        TokenBucket bucket = buckets.computeIfAbsent(tenant, _ -> new TokenBucket());
+        if (bucket.debtNanos(now) > BURST_NANOS) {
             return false;
         }
-        paidAt.put(tenant, now + owed + bytes * 1_000_000_000L / bytesPerSecond);
+        bucket.take(bytes * 1_000_000_000L / bytesPerSecond, now);
         return true;
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a client's request on the thread that brought it: credential, limits, route and load. */
 public final class RequestHandler {
-    static final Reply.Failure UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
+    public static final Reply.Failure UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
             "the credential is not known to this cluster, or has been revoked");
     /** The same whether or not the tenant exists. */
     private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,

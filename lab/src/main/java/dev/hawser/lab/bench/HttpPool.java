@@ -41,7 +41,7 @@ final class HttpPool {
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> open = new HashSet<>();
 
-    /** {@code greeting} is each connection's first request: a node rations connections that have shown no key. */
+    /** {@code greeting} is each connection's first request: a node limits connections that have shown no key. */
     HttpPool(EventLoop loop, SslContext tls, Request greeting) {
         this.greeting = greeting;
         this.loop = loop;

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A data lane to a node of a local cluster, opened with the keys of one that is stopped. */
+/** A data channel to a node of a local cluster, opened with the keys of one that is stopped. */
 public final class StolenLink extends Framed<Consumer<WireWriter>> {
     private static final int DIAL_MILLIS = 5000;
 

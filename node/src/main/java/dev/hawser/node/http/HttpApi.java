@@ -61,7 +61,7 @@ final class HttpApi {
                 .add("GET", "/healthz", call -> CompletableFuture.completedFuture(Response.text("alive\n")));
     }
 
-    /** Speaks HTTP on a new channel, after whatever its pipeline already holds. */
+    /** Adds the HTTP handlers to a new channel, after whatever its pipeline already holds. */
     void attach(Channel channel) {
         connections.increment();
         channel.closeFuture().addListener(_ -> connections.decrement());

@@ -1,5 +1,7 @@
 package dev.hawser.node.operations;
 
+import static dev.hawser.engine.requests.RequestHandler.UNAUTHENTICATED;
+
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -32,8 +34,6 @@ public final class Operations {
     private static final int CALL_BYTES = 32 << 10;
     private static final ScopedValue<Running> RUNNING = ScopedValue.newInstance();
     private static final Credential NOBODY = new Credential(0, 0, Access.REVOKED, Set.of(), "");
-    private static final Reply UNAUTHENTICATED = Reply.Failure.of(ErrorCode.UNAUTHENTICATED,
-            "the credential is unknown or revoked");
 
     /** The credential is valid; what it may do is for the handler to check, unless it was registered for admins. */
     public interface Handler {

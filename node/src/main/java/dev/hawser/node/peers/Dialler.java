@@ -81,7 +81,7 @@ final class Dialler {
         }, control);
     }
 
-    /** Dials a lane that is missing, or that still shows this node's previous key. */
+    /** Dials a channel that is missing, or that still shows this node's previous key. */
     void maintain(PeerState state) {
         NodeKeys own = keys.current();
         for (PeerChannel peerChannel : PeerChannel.ALL) {

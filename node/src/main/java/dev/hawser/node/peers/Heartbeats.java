@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * Sends and hears heartbeats, and finds dead links by them. Each heartbeat says how many frames its sender has put on
- * the data lane, so a half-open data lane shows without any traffic of its own. Runs on the heartbeat thread.
+ * the data channel, so a half-open data channel shows without any traffic of its own. Runs on the heartbeat thread.
  */
 final class Heartbeats {
     private final LinkSettings settings;
@@ -21,7 +21,7 @@ final class Heartbeats {
         this.sever = sever;
     }
 
-    /** Heartbeats need both lanes: a node that cannot be sent frames must not look alive. */
+    /** Heartbeats need both channels: a node that cannot be sent frames must not look alive. */
     void send(PeerState state) {
         Link data = state.data;
         if (data != null && state.heartbeat != null && state.heartbeat.hasRoom()) {
@@ -74,7 +74,7 @@ final class Heartbeats {
         state.stalledTicks = stalled ? state.stalledTicks + 1 : 0;
         if (state.stalledTicks > limit) {
             state.stalledTicks = 0;
-            // The connection's own thread has the last word, in case it was only too busy to read.
+            // The connection's own thread decides, in case it was only too busy to read.
             data.loop().schedule(() -> {
                 if (data.heardNanos() == heard && !data.paused()) {
                     data.close();

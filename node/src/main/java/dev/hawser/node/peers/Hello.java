@@ -5,7 +5,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /**
- * The first frame each way on a peer connection. The dialler speaks first, and waits for the answer. Its first
+ * The first frame each way on a peer connection. The dialler sends first, and waits for the answer. Its first
  * fields are the same in every release, so that a refusal is always understood; later ones are ignored.
  *
  * @param boot tells a restarted process, or a second one, from the one already linked

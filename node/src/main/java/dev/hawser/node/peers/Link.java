@@ -51,7 +51,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     private final AtomicLong framesReceived = new AtomicLong();
     private final AtomicBoolean roomAwaited = new AtomicBoolean();
     private final AtomicBoolean dropped = new AtomicBoolean();
-    private volatile @Nullable PeerChannel lane;
+    private volatile @Nullable PeerChannel peerChannel;
 
     Link(PeerLinks links, LinkHost host, Sockets.Secured secured, boolean dialled, long roomBytes) {
         super(secured.channel());
@@ -68,7 +68,7 @@ final class Link extends Framed<Consumer<WireWriter>> {
     Link start() {
         attach(Frame.MAX_BYTES);
         Future<?> helloDeadline = loop().schedule(() -> {
-            if (lane == null) {
+            if (peerChannel == null) {
                 host.refused(Refusal.HANDSHAKE_TIMEOUT);
                 close();
             }
@@ -177,11 +177,11 @@ final class Link extends Framed<Consumer<WireWriter>> {
     @Override
     protected void received(ByteBuffer frame) {
         framesReceived.incrementAndGet();
-        if (lane == null) {
+        if (peerChannel == null) {
             Hello hello = Hello.read(new WireReader(frame));
-            lane = hello.peerChannel();
+            peerChannel = hello.peerChannel();
             links.handshake.greeted(this, hello);
-        } else if (admitted && lane == PeerChannel.PULSE) {
+        } else if (admitted && peerChannel == PeerChannel.HEARTBEAT) {
             links.heartbeatSent(this, frame);
         } else if (admitted) {
             host.receive(peer, frame);

@@ -9,10 +9,10 @@ public interface LinkHost {
     /** The buffer is valid only during the call. */
     void receive(Peer from, ByteBuffer frame);
 
-    /** While true, data lanes are not read. Call {@link PeerLinks#resume()} after anything that may clear it. */
+    /** While true, data channels are not read. Call {@link PeerLinks#resume()} after anything that may clear it. */
     boolean backlogged();
 
-    /** A data lane has opened, or frames to that node were lost. */
+    /** A data channel has opened, or frames to that node were lost. */
     void linked(int node);
 
     /** A link has room again, or has been paused for the backlog. */

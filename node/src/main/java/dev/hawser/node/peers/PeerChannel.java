@@ -6,8 +6,8 @@ import java.util.List;
 public enum PeerChannel {
     /** Frames for the engine. */
     DATA,
-    /** Liveness, on a thread of its own, so that no backlog of frames delays it. */
-    PULSE;
+    /** Heartbeats, on a thread of its own, so that no backlog of frames delays it. */
+    HEARTBEAT;
 
     static final List<PeerChannel> ALL = List.of(values());
 }

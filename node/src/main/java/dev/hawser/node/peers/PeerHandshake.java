@@ -69,7 +69,7 @@ final class PeerHandshake {
                 }
                 link.close();
             } else if (link.isOpen() && links.running() && !refuse(link, hello)) {
-                EventLoop target = hello.peerChannel() == PeerChannel.PULSE
+                EventLoop target = hello.peerChannel() == PeerChannel.HEARTBEAT
                         ? loop
                         : dataLoopOf.computeIfAbsent(link.peer.node(), _ -> dataLoops.next());
                 link.moveTo(target, () -> links.control(() -> install(link, hello)));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class PeerLinks implements AutoCloseable {
-    /** One alarm, however many peers say so. */
+    /** One alarm, however many peers report it. */
     public static final String KEY_RETIRED = "peers refuse this node: retired_key; it has been removed, or needs a new"
             + " key from `hawser keys enrol`";
     private static final int MAX_CONNECTIONS = 8192;
@@ -73,7 +73,7 @@ public final class PeerLinks implements AutoCloseable {
         control(() -> dialler.want(copy));
     }
 
-    /** Sends a frame on the data lane, or drops it if there is none. It is encoded on the connection's thread. */
+    /** Sends a frame on the data channel, or drops it if there is none. It is encoded on the connection's thread. */
     public void send(int node, Consumer<WireWriter> frame) {
         Link link = data(node);
         if (link != null) {
@@ -86,13 +86,13 @@ public final class PeerLinks implements AutoCloseable {
         return link != null && link.hasRoom();
     }
 
-    /** The peers with an open data lane, and the rank of the key that each showed. */
+    /** The peers with an open data channel, and the rank of the key that each showed. */
     public Map<Integer, Long> linked() {
         return states.values().stream().map(state -> state.data).filter(Objects::nonNull)
                 .collect(Collectors.toMap(link -> link.peer.node(), link -> link.peer.keyRank()));
     }
 
-    /** Reads paused data lanes again if the backlog has cleared. Cheap when none is paused. */
+    /** Reads paused data channels again if the backlog has cleared. Cheap when none is paused. */
     public void resume() {
         if (!paused.isEmpty() && !host.backlogged()) {
             for (Link link = paused.poll(); link != null; link = paused.poll()) {
@@ -205,7 +205,7 @@ public final class PeerLinks implements AutoCloseable {
         return link.start();
     }
 
-    /** Makes a greeted link the one in use for its lane. */
+    /** Makes a link that has finished its handshake the one in use for its channel. */
     void use(PeerState state, PeerChannel peerChannel, Link link) {
         state.set(peerChannel, link);
         if (peerChannel == PeerChannel.DATA) {
@@ -232,7 +232,7 @@ public final class PeerLinks implements AutoCloseable {
         maintain(state);
     }
 
-    /** Closes both lanes. */
+    /** Closes both channels. */
     void sever(PeerState state) {
         for (PeerChannel peerChannel : PeerChannel.ALL) {
             Link link = state.link(peerChannel);

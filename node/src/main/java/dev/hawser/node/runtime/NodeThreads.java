@@ -61,7 +61,7 @@ public final class NodeThreads implements AutoCloseable {
         return network;
     }
 
-    /** For peers' data lanes, so that no crowd of clients or strangers delays a commit. */
+    /** For peers' data channels, so that no client or unauthenticated connection delays a commit. */
     public EventLoopGroup links() {
         return links;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.peer.gate;
 
+import dev.hawser.api.pools.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -15,8 +16,8 @@ public final class BadSignatureLimiter {
     public static final int BURST = 8192;
     private static final long NANOS_EACH = 1_000_000_000 / PER_SECOND;
 
-    /** When each key that has wasted anything will have its whole burst again. */
-    private final Map<Peer, Long> restoredAt = new ConcurrentHashMap<>();
+    /** Only for keys that have wasted anything. Each bucket is its own lock. */
+    private final Map<Peer, TokenBucket> buckets = new ConcurrentHashMap<>();
     private final LongSupplier clock;
 
     public BadSignatureLimiter(LongSupplier nanos) {
@@ -26,13 +27,20 @@ public final class BadSignatureLimiter {
     public void refused(Peer from, Rejection reason, boolean costSignature) {
         // Vouches and directory deltas have their signatures checked elsewhere.
         if (costSignature || reason == Rejection.BAD_SIGNATURE) {
-            long now = clock.getAsLong();
-            restoredAt.compute(from, (_, at) -> (at == null || at - now < 0 ? now : at) + NANOS_EACH);
+            TokenBucket bucket = buckets.computeIfAbsent(from, _ -> new TokenBucket());
+            synchronized (bucket) {
+                bucket.take(NANOS_EACH, clock.getAsLong());
+            }
         }
     }
 
     public boolean isSpent(Peer peer) {
-        Long at = restoredAt.get(peer);
-        return at != null && at - clock.getAsLong() > BURST * NANOS_EACH;
+        TokenBucket bucket = buckets.get(peer);
+        if (bucket == null) {
+            return false;
+        }
+        synchronized (bucket) {
+            return bucket.debtNanos(clock.getAsLong()) > BURST * NANOS_EACH;
+        }
     }
 }

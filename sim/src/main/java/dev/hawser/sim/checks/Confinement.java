@@ -2,7 +2,6 @@ package dev.hawser.sim.checks;
 
 import dev.hawser.api.Pass;
 import dev.hawser.api.Request;
-import dev.hawser.sim.client.Expiries;
 import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
 import dev.hawser.transport.Identity;

@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.sim.checks.Expiries;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;

@@ -102,7 +102,7 @@ public final class Words {
     }
 
     private static String of(Ballot ballot) {
-        return (!ballot.preVote() ? "vote" : "pre-vote") + " term " + ballot.term() + " for " + ballot.candidate()
+        return (ballot.preVote() ? "pre-vote" : "vote") + " term " + ballot.term() + " for " + ballot.candidate()
                 + " last " + of(ballot.last());
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Waits for a cluster to be whole: every member answers, every replica is sure, and nothing is on the move. */
+/** Waits for a cluster to be whole: every member answers, every replica is recovered, and nothing is on the move. */
 public final class Health {
     private static final Duration PAUSE = Duration.ofMillis(100);
 

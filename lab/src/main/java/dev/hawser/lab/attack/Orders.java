@@ -1,3 +1,5 @@
+package dev.hawser.lab.attack;
+
 import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
@@ -32,6 +34,8 @@ import java.util.function.IntPredicate;
 final class Orders {
     private static final long POLL_MILLIS = 10;
 
+    private Orders() {}
+
     public static void main(String[] args) throws Exception {
         try (Admin admin = Admin.connect(Path.of(System.getenv("HAWSER_PROFILE")))) {
             switch (args[0]) {
@@ -62,7 +66,8 @@ final class Orders {
         }
     }
 
-    private static void time(Admin admin, long second, int skipped, Change change, IntPredicate refuses) throws Exception {
+    private static void time(Admin admin, long second, int skipped, Change change, IntPredicate refuses)
+            throws Exception {
         List<Integer> nodes = admin.directory().topology().members().stream().map(NodeEntry::id)
                 .filter(node -> node != skipped).toList();
         if (nodes.stream().anyMatch(refuses::test)) {
@@ -95,19 +100,23 @@ final class Orders {
         long askedAt = System.nanoTime();
         long version = Collections.max(calls.versions(behind).join().given().values());
         long sentAt = System.nanoTime();
-        long index = admin.order(List.of(removed == 0 ? new Change.Remark("spread") : new Change.RemoveNode(removed, version)));
+        long index = admin
+                .order(List.of(removed == 0 ? new Change.Remark("spread") : new Change.RemoveNode(removed, version)));
         while (!behind.isEmpty()) {
             Map<Integer, Long> versions = calls.versions(behind).join().given();
             behind.removeIf(node -> versions.getOrDefault(node, 0L) >= index);
         }
-        System.out.println("at all " + nodes + " after " + (System.nanoTime() - sentAt) / 1_000_000 + " ms; a round takes "
-                + (sentAt - askedAt) / 1_000_000 + " ms");
+        System.out.println(
+                "at all " + nodes + " after " + (System.nanoTime() - sentAt) / 1_000_000 + " ms; a round takes "
+                        + (sentAt - askedAt) / 1_000_000 + " ms");
     }
 
     private static void demote(Admin admin, int demoted) throws InterruptedException {
         Topology topology = admin.directory().topology();
-        admin.order(topology.hostedShards(demoted).stream().map(shard -> new Change.Place(shard, topology.placement(shard).ordered(),
-                topology.placement(shard).target().stream().sorted(Comparator.comparing(node -> node == demoted)).toList()))
+        admin.order(topology.hostedShards(demoted).stream()
+                .map(shard -> new Change.Place(shard, topology.placement(shard).ordered(),
+                        topology.placement(shard).target().stream()
+                                .sorted(Comparator.comparing(node -> node == demoted)).toList()))
                 .toList());
     }
 }

@@ -1,3 +1,5 @@
+package dev.hawser.lab.attack;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

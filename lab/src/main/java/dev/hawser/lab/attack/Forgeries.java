@@ -1,3 +1,5 @@
+package dev.hawser.lab.attack;
+
 import dev.hawser.api.Event;
 import dev.hawser.lab.demo.StolenLink;
 import dev.hawser.node.keys.NodeKeys;
@@ -20,6 +22,7 @@ import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends made-up 2 KB entries, each in a frame of its own, with the keys of a stopped node of a local cluster:
@@ -42,7 +45,7 @@ final class Forgeries implements Volleys.Sender {
     private final Signer signer;
     private final Seal stale;
     private final Supplier<StolenLink> dial;
-    private StolenLink link;
+    private @Nullable StolenLink link;
 
     private Forgeries(Kind kind, int shards, Signer shared, Supplier<StolenLink> dial) {
         this.kind = kind;

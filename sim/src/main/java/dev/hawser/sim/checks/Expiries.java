@@ -1,4 +1,4 @@
-package dev.hawser.sim.client;
+package dev.hawser.sim.checks;
 
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
@@ -33,7 +33,7 @@ public final class Expiries implements Watcher {
     private Topology newest;
     private Topology completed;
 
-    Expiries(World world, IntPredicate mayLie) {
+    public Expiries(World world, IntPredicate mayLie) {
         this.world = world;
         this.mayLie = mayLie;
         newest = world.history.directory().topology();

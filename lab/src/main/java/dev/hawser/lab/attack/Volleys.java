@@ -1,3 +1,5 @@
+package dev.hawser.lab.attack;
+
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -43,7 +45,8 @@ record Volleys(long rate, long zero, long seconds, int count, List<Integer> port
             long end = start + seconds * SECOND_NANOS;
             await(start);
             try (Sender sender = senderTo.apply(port)) {
-                for (long due = start; due < end && System.nanoTime() < end; due += ports.size() * SECOND_NANOS / rate) {
+                for (long due = start; due < end
+                        && System.nanoTime() < end; due += ports.size() * SECOND_NANOS / rate) {
                     await(due);
                     sent += sender.send() ? 1 : 0;
                 }
