@@ -57,3 +57,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Recovering from a stolen authority](a-stolen-authority.md)
 - [Files as they arrive](files-as-they-arrive.md)
 - [One account of memory, and shares of each pool](shared-pools.md)
+- [Modules, packages and names](layout.md)

@@ -124,7 +124,7 @@ public final class ClusterStatus {
         };
     }
 
-    /** The shards that count on one of these nodes, and would have no sure majority without them all. */
+    /** The shards that count on one of these nodes, and would have no recovered majority without them all. */
     public List<Integer> shardsNeeding(Set<Integer> nodes) {
         return shards.stream().filter(shard -> shard.electorates().stream()
                 .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(nodes))

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * What one node says of itself.
  *
- * @param boot the nonce of this start, which an operator vouches for
+ * @param boot the incarnation id of this start, which an operator vouches for
  * @param process the same for nodes that share a process, and so share {@code cpuNanos}
  * @param unreachable the shard peers that it has no working link to
  * @param rejected frames and connections refused, by reason
