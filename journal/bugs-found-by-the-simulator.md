@@ -56,15 +56,16 @@ had these faults:
 | Fault | Found by | Fix |
 |---|---|---|
 | Two liars of five could turn a tenant away, because a lookup's refusal stood on two nodes' word. | 17 of 3,000 seeds | It takes as many as make a majority of the directory. |
+| After a lookup with a bad proof, the call waited for that node's routes. A liar withheld them for 4 s at a time, until the call ran out. | Seeds 701009388 and 702003760, after the others were fixed | The call goes on to the next node meanwhile. |
 | An idle client took the first newer routes that it was offered. A retired majority signed a map with one member and a high version, so the honest member's proof looked old, and its hearing concerned a generation that was gone. | Suspected from reading, then a script | Until it has been in touch for a second, new routes start a survey, as for a new client. Nothing is sent or believed meanwhile. |
 | The hearing after idleness held back requests but not replies, so a paused client believed a retired majority's ack. | Reading, then a planted bug that restores it | One rule for both. |
 | The hearing ended when the honest member said that it had newer routes, if their proof had already been asked for. | The script for the fault above still failed | The second asker waits for the same answer. |
 | A confirmation that was asked for before a pause counted as the member's hearing after it. | Reading, then a planted bug that restores it | A member is awaited until it answers a question from after the pause. |
 
 We had hoped that seeds would find the retired majorities' tricks. They cannot: a seed must stay within what is always
-promised, and these are promised only while an honest member answers within a second. Four of the five faults lay there.
+promised, and these are promised only while an honest member answers within a second. Four of the six faults lay there.
 
-For the second fault we weighed a survey at every change of routes, which would stall every busy client at each of a
+For the forged routes we weighed a survey at every change of routes, which would stall every busy client at each of a
 rebalance's moves, and undoing routes once an honest proof contradicts them, which comes after the request has gone.
 The survey costs an idle client one round trip and up to one tick of 25 ms, and only if the directory has changed.
 

@@ -4,7 +4,6 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.transport.Identity;
 import java.util.List;
 import java.util.Objects;
@@ -228,14 +227,9 @@ final class Router implements NodeChannel.Observer {
     private void unproven(NodeChannel channel, PendingCall call) {
         if (call.attemptEnded(channel, false)) {
             call.setback = Reply.Failure.of(ErrorCode.BEHIND, channel + " does not prove where the tenant lives");
-            DirectoryHead asked = call.head;
-            fetcher.fetch(channel, () -> {
-                if (routingTable.proven().head.equals(asked)) {
-                    retries.pause(call);
-                } else {
-                    dispatch(call);
-                }
-            });
+            // The call does not wait for this proof, which a liar would withhold.
+            fetcher.fetch(channel, () -> {});
+            retries.pause(call);
         }
     }
 

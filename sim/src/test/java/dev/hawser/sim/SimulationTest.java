@@ -31,7 +31,7 @@ class SimulationTest {
         }
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
         missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
-                Landmark.EX_MEMBER_LIED));
+                Landmark.EX_MEMBER_LIED, Landmark.RETIRED_KEY_LIED));
         assertEquals(Set.of(), missed);
     }
 
