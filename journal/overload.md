@@ -78,7 +78,7 @@ at that load. We guessed at the burst of retries filling the door's 10 MB, and m
 
 Three such runs on 32 cores refused nothing, and the guess was wrong: after the kill a node had at most 2.7 MB in flight. But one log
 showed something else. Ten seconds before the kill the disk had a slow spell, with a p99 of 44 to 66 ms, and the throttle took the limit from
-10.7 MiB to its floor of 1 MiB. Only 0.3 to 0.5 MB was in flight, and the whole load was being served. The limit took five seconds to
+10.7 MiB to its floor of 1 MiB. Only 0.3 to 0.6 MB was in flight, and the whole load was being served. The limit took five seconds to
 come back. A kill in those seconds would have needed more than even the 2 MiB that light tenants are assured. Long runs use up this disk's burst,
 which would explain why short ones never showed it.
 
@@ -92,5 +92,8 @@ So the throttle had taken delay for a queue. `bench/run kill-on-slow-disks:30000
 A fifth, because one tenant alone can fill a quarter. We also thought of restoring the limit whenever a peer is lost, but a pause of the node
 itself brings the same burst, and of having the client retry `overloaded`, which would hide real overload.
 
-The first trial left no log, so that this was its cause is an inference. A disk that stops for about 0.4 s at this load still fills the store's 32 MiB queue, and
+At `94c8bdf`, with the new client, one such run and two of the original 60 s refused none. Three more never began, because the load took over
+the 4 s allowed to get ready. The 60 s runs prove little alone, since 0.1.0 passed three of them too.
+
+We have no log of the first trial, so that this was its cause is an inference. A disk that stops for about 0.4 s at this load still fills the store's 32 MiB queue, and
 that refuses too.
