@@ -2,6 +2,7 @@ package dev.hawser.lab.attack;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
@@ -30,7 +31,7 @@ final class Garbage implements Volleys.Sender {
 
     private Garbage(int port, boolean handshakes) {
         this.handshakes = handshakes;
-        address = new InetSocketAddress("127.0.0.1", port);
+        address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
     }
 
     public static void main(String[] args) throws InterruptedException {
