@@ -1,6 +1,6 @@
 # Bugs found by the simulator
 
-The engine had passed a five-node smoke test when the [simulator](../docs/testing.md) first ran it. Of the first 300
+The engine had passed a five-node smoke test when the [simulator](../docs/internals/testing.md) first ran it. Of the first 300
 seeds, 10 failed, all for one reason. After that, failures came at about one seed in 2,000, and then one in 10,000.
 Seed numbers belong to the commit before each fix.
 

@@ -98,7 +98,7 @@ Promises that torture's rules do not cover:
 
 | Promise | Gap | Exercised elsewhere by |
 |---|---|---|
-| P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/scale.md#power-cuts) |
+| P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/reference/scale.md#power-cuts) |
 | P3; floods at a bounded cost; the alarm for two signed histories | Torture forges and floods nothing. | hostile seeds, for frames |
 | P7 for exports and HTTP feeds | Trespasses are appends, reads, receipts, client-port feeds and lookups. | |
 | P9 for a key that was rotated out, and on the peer port; a paused twin | The liar has a removed or revoked key, and talks only to clients. | the simulator |
@@ -194,7 +194,7 @@ events when the audit's 60 s ran out. It was still advancing, and no page had be
 Client errors came with all nodes killed, or with two faults at once, except for 107 during a `repair` in the failed run. On so
 busy a machine, such a stall lasted up to 23 s, and one after two nodes were killed up to 1.4 s. In `moves`, the 300 moves took
 24 s. `frames-in-flight` needs a large machine: on 10 busy cores the proxies held about 40,000 records, and the run stopped there.
-Sampled every few seconds, no node had dropped a frame under its [ration](../docs/configuration.md#limits-on-connections).
+Sampled every few seconds, no node had dropped a frame under its [ration](../docs/operating/configuration.md#limits-on-connections).
 
 Five more runs, beside those, added faults that are not in the command. They broke no rule in 23 minutes and 89 faults.
 
@@ -208,7 +208,7 @@ Five more runs, beside those, added faults that are not in the command. They bro
 | `keys revoke`, then `keys enrol` | 4 | In between, its client port acknowledged no new append and answered no fresh read |
 | Another host sends noise to every peer port, while links break or nodes restart | 9 | The cluster became whole under the noise |
 
-[`bench --audit`](../docs/bench.md#what-is-checked) tests races on few streams. It ran twice for 45 s on five nodes, side by side. Every
+[`bench --audit`](../docs/internals/bench.md#what-is-checked) tests races on few streams. It ran twice for 45 s on five nodes, side by side. Every
 few seconds one or two nodes were killed or paused, and in the first run all five were killed once.
 
 | Flags | Faults | Appends acknowledged | Of them, duplicates | Conflicts | Other refusals | Wrong answers |
@@ -271,7 +271,7 @@ began, and then settled. The failures with 56 busy loops, and the one to start, 
 
 Torture used to leave a removed node running unchanged, and excused its token reads, its HTTPS answers and its answers to
 revoked keys. An honest node tells no lies, so no run could find that clients believed one. The
-[liar](../docs/torture.md#the-liar) has to hold TLS connections from before the removal, so it stands in front of the real node
+[liar](../docs/internals/torture.md#the-liar) has to hold TLS connections from before the removal, so it stands in front of the real node
 from then. It lies only once the command has returned, since nothing is promised against a member.
 
 The new torture, built with the rest of 0.1.0, on a VM, with `--seed 700000001 --seconds 1` and one fault:
@@ -287,7 +287,7 @@ The new torture, built with the rest of 0.1.0, on a VM, with `--seed 700000001 -
 `revoke-cut-off` was not shown to fail on 0.1.0, and should not: `repair-grace` is 20 s there, which in 0.1.0 also
 ended a cut-off node's service.
 
-Against the new client the liar [has had no success](../docs/torture.md#results). But in `moves` on 8 cores, six of seven runs
+Against the new client the liar [has had no success](../docs/internals/torture.md#results). But in `moves` on 8 cores, six of seven runs
 ended when the operator's otherwise idle client got no lease in 10 s, against none of three with 0.1.0's client. No node
 refused to confirm; another process measured 0.3 to 2.2 s for a confirmation. By reading, a renewal that takes over 2 s
 arrives after its lease has ended.

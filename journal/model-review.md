@@ -7,7 +7,7 @@ reading found at the same time.
 
 ## The formats page
 
-Before reading any Java, the reviewer wrote [`verifier/`](../verifier/verify.mjs) from `docs/formats.md`. It accepted real
+Before reading any Java, the reviewer wrote [`verifier/`](../verifier/verify.mjs) from `docs/reference/formats.md`. It accepted real
 receipts on its first run: plain, after both kinds of rotation, and after the directory had moved. The page had no error.
 It did not say that JSON numbers are plain digits, or that there is exactly one data field; now it does. `JSON.parse`
 hides repeated fields and rounds large integers, so the verifier takes values from the tokens.
@@ -58,7 +58,7 @@ successors, still pass years later.
 ## A second pass, after the work on speed
 
 Another model that had written none of the code read the concurrent parts, which the simulator cannot see, and then listed
-every field from the codecs for the [trust boundary](../docs/trust-boundary.md). This too is a reading, not a proof.
+every field from the codecs for the [trust boundary](../docs/internals/trust-boundary.md). This too is a reading, not a proof.
 
 All three bugs were in one place that the table had left out: what a node tells the operator's commands, which then sign
 with the authority's key. `LyingNodeTest` failed on each before its fix.
@@ -88,7 +88,7 @@ candidate seals its own last position. The real fix is to keep the tail's metada
 ## A pass for structure
 
 A model that was new to the code followed one append and one forged frame from socket to disk. The path was as
-[the manual](../docs/architecture.md#one-append) gives it. It also searched the tree for repeated lines, unused methods,
+[the manual](../docs/internals/architecture.md#one-append) gives it. It also searched the tree for repeated lines, unused methods,
 dead links and stale names. It found no unused method and no bug, and did not read most of `cli`, `client` or `node/http`.
 After the engine's split, two seeds' full traces were the same as before, byte for byte.
 

@@ -1,4 +1,4 @@
-// The "Encoding" section of docs/formats.md. Every number is a BigInt, since one may be as large as 2^62 - 1.
+// The "Encoding" section of docs/reference/formats.md. Every number is a BigInt, since one may be as large as 2^62 - 1.
 import { createHash } from 'node:crypto';
 
 const NUMBER_LIMIT = 1n << 62n;

@@ -1,4 +1,4 @@
-// The "Exports" section of docs/formats.md. A file is read part by part, so its size does not matter.
+// The "Exports" section of docs/reference/formats.md. A file is read part by part, so its size does not matter.
 import { H, Reader, number, require } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
 import { bodyDigest, exportHead, page as readPage } from './structures.mjs';

@@ -1,4 +1,4 @@
-// The "Receipts" section of docs/formats.md.
+// The "Receipts" section of docs/reference/formats.md.
 import { H, Reader, Refusal, bool, bytes, number, require, string, utf8 } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
 import { bodyDigest as digestOf, proof as readProof } from './structures.mjs';

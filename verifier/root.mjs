@@ -1,4 +1,4 @@
-// The "Trust roots" section of docs/formats.md.
+// The "Trust roots" section of docs/reference/formats.md.
 import { X509Certificate } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { H } from './encoding.mjs';

@@ -1,4 +1,4 @@
-// The structures of docs/formats.md that proofs hold. Each function but the last reads one from a Reader.
+// The structures of docs/reference/formats.md that proofs hold. Each function but the last reads one from a Reader.
 import * as write from './encoding.mjs';
 import { H, require } from './encoding.mjs';
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// Checks Hawser receipts and exports with nothing but Node.js 20. It follows docs/formats.md and shares no code with Hawser.
+// Checks Hawser receipts and exports with nothing but Node.js 20. It follows docs/reference/formats.md and shares no code with Hawser.
 import { closeSync, openSync, readFileSync, readSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import { Refusal, require } from './encoding.mjs';

@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes scraped as the job "hawser". See docs/monitoring.md.
+# Prometheus alert rules for nodes scraped as the job "hawser". See docs/operating/monitoring.md.
 groups:
   - name: hawser
     rules:

@@ -61,7 +61,7 @@ class JavaExamplesTest {
 
     @Test
     void theyRunAndAFeedResumesFromItsPosition(@TempDir Path dir) throws Exception {
-        Object[] blocks = Stream.concat(blocks("java-client.md"), blocks("feeds.md")).toArray();
+        Object[] blocks = Stream.concat(blocks("using/java-client.md"), blocks("concepts/feeds.md")).toArray();
         assertEquals(3, blocks.length, "each block needs a place in the program");
         try (var scratch = new ScratchCluster("examples", ClusterSpec.of(1, 1, Ports.freeBase(1)));
                 var loader = new URLClassLoader(new URL[]{dir.toUri().toURL()}, getClass().getClassLoader())) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Holds docs/formats.md to the product: the JavaScript verifier, written from that page, judges real proofs. */
+/** Holds docs/reference/formats.md to the product: the JavaScript verifier, written from it, judges proofs. */
 class IndependentVerifierIT {
     private static final String STREAM = "konto-ü";
 

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Loads stores as an event loop would, and prints what it cost. {@code docs/storage.md} has the commands. It ends
+ * Loads stores as an event loop would, and prints what it cost. {@code storage.md} has the commands. It ends
  * without closing them, so a second run on the same folder times a restart after a crash.
  */
 final class StoreBench implements Runnable {

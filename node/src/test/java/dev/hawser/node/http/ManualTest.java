@@ -43,7 +43,7 @@ class ManualTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
         cluster = new HttpCluster(folder, 3, 2);
-        openApi = new YAMLMapper().readTree(DOCS.resolve("openapi.yaml").toFile());
+        openApi = new YAMLMapper().readTree(DOCS.resolve("reference/openapi.yaml").toFile());
     }
 
     @AfterAll
@@ -55,7 +55,7 @@ class ManualTest {
     @Test
     void theExamplesGetTheRepliesShown() throws IOException {
         String key = cluster.tenant("acme", 1);
-        List<String> blocks = find("(?s)```http\n(.*?)```", Files.readString(DOCS.resolve("http.md")));
+        List<String> blocks = find("(?s)```http\n(.*?)```", Files.readString(DOCS.resolve("using/http.md")));
         assertFalse(blocks.isEmpty());
         Map<String, String> last = new HashMap<>(Map.of("token", "", "cursor", ""));
         for (int i = 0; i < blocks.size(); i += 2) {
@@ -120,7 +120,7 @@ class ManualTest {
         find("(hawser_\\w+)", rules).forEach(name -> assertTrue(served.contains(name), name));
         find("(?:reason|code|le)=~?\"([^\"]+)\"", rules).stream().flatMap(values -> Stream.of(values.split("\\|")))
                 .forEach(value -> assertTrue(scrape.contains('"' + value + '"'), value));
-        find("`(hawser_\\w+)", Files.readString(DOCS.resolve("monitoring.md")))
+        find("`(hawser_\\w+)", Files.readString(DOCS.resolve("operating/monitoring.md")))
                 .forEach(name -> assertTrue(served.contains(name), name));
     }
 

@@ -10,7 +10,7 @@ import dev.hawser.wire.WireReader;
 import java.util.List;
 
 /**
- * What a client reads from a genesis. A genesis is hashed into its cluster's id, so its layout, which docs/formats.md
+ * What a client reads from a genesis. A genesis is hashed into its cluster's id, so its layout, which formats.md
  * gives, can never change; the directory has the full reader.
  */
 public record Founding(VerifyingKey authority, ClusterMap map) {

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Store} of a node: one shared log, and an index derived from it. See {@code docs/storage.md}. */
+/** The {@link Store} of a node: one shared log, and an index derived from it. See {@code docs/internals/storage.md}. */
 public final class LogStore implements Store {
     private final Disk disk;
     private final DiskState state;
