@@ -34,6 +34,11 @@ public record Event(String id, String type, byte[] data, boolean json) {
         return new String(data, StandardCharsets.UTF_8);
     }
 
+    /** The bytes that count towards the size of an append or a page. */
+    public int size() {
+        return data.length;
+    }
+
     /**
      * Whether this is a retry of a stored event. White space around JSON does not count: the command keeps a file's
      * last line break, and an HTTP body cannot.

@@ -36,7 +36,7 @@ public final class Limits {
         String problem = nameProblem("stream name", append.stream());
         for (int i = 0; i < events.size() && problem == null; i++) {
             Event event = events.get(i);
-            bytes += event.data().length;
+            bytes += event.size();
             problem = nameProblem("event id", event.id());
             if (problem == null && !event.type().isEmpty()) {
                 problem = nameProblem("event type", event.type());

@@ -18,7 +18,7 @@ public record StoredEvent(String tenant, String stream, long version, long index
     public static long dataBytes(List<StoredEvent> events) {
         long bytes = 0;
         for (StoredEvent stored : events) {
-            bytes += stored.event().data().length;
+            bytes += stored.event().size();
         }
         return bytes;
     }

@@ -74,7 +74,7 @@ final class Checks {
         int bytes = 2 * OVERHEAD_BYTES;
         if (request instanceof Request.Append append) {
             for (int i = 0; i < append.events().size(); i++) {
-                bytes += OVERHEAD_BYTES + append.events().get(i).data().length;
+                bytes += OVERHEAD_BYTES + append.events().get(i).size();
             }
         } else if (request instanceof Request.Call call) {
             bytes += call.body().length;

@@ -71,7 +71,7 @@ final class Scan implements Iterator<Reply.Page> {
 
     /** How many events like these a page holds without being cut short by its size. */
     private int fitting(Reply.Page page) {
-        long bytes = page.events().stream().mapToLong(stored -> stored.event().data().length + 128).sum();
+        long bytes = page.events().stream().mapToLong(stored -> stored.event().size() + 128).sum();
         return (int) Math.max(1,
                 Math.min(longestPage, page.events().size() * (Limits.PAGE_BYTES * 9L / 10) / (bytes + 1)));
     }

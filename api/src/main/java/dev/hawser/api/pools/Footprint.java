@@ -81,7 +81,7 @@ public final class Footprint {
     }
 
     private static long of(Event event) {
-        return EVENT_BYTES + of(event.id()) + of(event.type()) + event.data().length;
+        return EVENT_BYTES + of(event.id()) + of(event.type()) + event.size();
     }
 
     private static long of(@Nullable String text) {

@@ -123,7 +123,7 @@ public final class Pages {
             for (; version >= eventBatch.firstVersion() && version <= eventBatch.lastVersion()
                     && events.size() < read.limit(); version += step) {
                 events.add(eventBatch.stored(version, index));
-                bytes += 64 + events.getLast().event().data().length;
+                bytes += 64 + events.getLast().event().size();
                 memory += Footprint.of(events.getLast());
             }
             if (!pending.mayKeep(memory)) {

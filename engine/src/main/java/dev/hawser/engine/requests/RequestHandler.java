@@ -219,7 +219,7 @@ public final class RequestHandler {
         }
         long bytes = 0;
         for (Event event : append.events()) {
-            bytes += 256 + event.data().length;
+            bytes += 256 + event.size();
         }
         long cost = bytes;
         if (full || !appending.enter(tenant.id(), cost)) {

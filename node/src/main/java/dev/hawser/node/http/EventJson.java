@@ -84,7 +84,7 @@ public final class EventJson {
             int from = to;
             int bytes = 0;
             while (to < events.size() && bytes < PIECE_BYTES) {
-                bytes += FIELD_BYTES + events.get(to++).event().data().length;
+                bytes += FIELD_BYTES + events.get(to++).event().size();
             }
             pieces.add(new Piece(from, to, bytes));
         }

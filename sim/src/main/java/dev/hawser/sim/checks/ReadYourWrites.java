@@ -71,7 +71,7 @@ final class ReadYourWrites extends Check {
 
     /** A page may end early by size, to which each event adds a little besides its data. */
     private static boolean isFull(Reply.Page page) {
-        return page.events().stream().mapToLong(stored -> 256 + stored.event().data().length)
+        return page.events().stream().mapToLong(stored -> 256 + stored.event().size())
                 .sum() >= Limits.PAGE_BYTES;
     }
 
