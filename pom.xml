@@ -8,6 +8,7 @@
   <description>A sharded, replicated event log that believes nothing it cannot prove.</description>
 
   <modules>
+    <module>testkit</module>
     <module>api</module>
     <module>protocol</module>
     <module>peer</module>
@@ -29,6 +30,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Test classes run in one JVM for each eight cores, so that no live cluster starves another. -->
+    <forkCount>0.125C</forkCount>
     <accp.platform>linux-x86_64</accp.platform>
     <!-- Netty returns a future from every call, and reports failures through the pipeline instead. -->
     <errorprone.checks>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
@@ -175,7 +178,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
           </systemPropertyVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>

@@ -3,6 +3,7 @@ package dev.hawser.dist;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hawser.cli.cluster.Ports;
+import dev.hawser.testkit.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -23,6 +24,9 @@ class DocsIT {
         String script = BLOCK.matcher(Files.readString(Installed.HOME.resolve("docs").resolve(page))).results()
                 .map(block -> block.group(1)).collect(Collectors.joining());
         assertFalse(script.isEmpty());
+        if (script.contains("curl ")) {
+            Programs.findOrSkip("curl");
+        }
         int base = Ports.freeBase(10);
         Installed hawser = new Installed(dir, Map.of());
         try {

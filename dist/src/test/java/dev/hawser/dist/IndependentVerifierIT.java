@@ -13,6 +13,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustEvidence;
 import dev.hawser.protocol.Shards;
+import dev.hawser.testkit.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -53,6 +54,7 @@ class IndependentVerifierIT {
 
     /** {@code files} is a shell word, and may be a pattern. */
     private static Installed.Result verify(String root, String files) throws Exception {
+        Programs.findOrSkip("node");
         return new Installed(dir, Map.of("VERIFIER", Installed.HOME.resolve("verifier/verify.mjs").toString()))
                 .shell("node \"$VERIFIER\" " + root + " " + files, new byte[0]);
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.testkit.Programs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +24,7 @@ record Verifiers(Path dir, Hash cluster) {
     /** Returns {@link #HOLDS} or the Java verifier's refusal, for each file. */
     List<String> judge(Retirements known, List<byte[]> files) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(
-                List.of("node", Path.of("../verifier/verify.mjs").toRealPath().toString(),
+                List.of(Programs.findOrSkip("node"), Path.of("../verifier/verify.mjs").toRealPath().toString(),
                         Files.write(dir.resolve("trust.root"), rootFile(known)).toString()));
         List<String> verdicts = new ArrayList<>();
         for (byte[] file : files) {

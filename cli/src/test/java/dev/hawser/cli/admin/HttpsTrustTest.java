@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.hawser.cli.support.JdkHttps;
+import dev.hawser.testkit.Programs;
 import dev.hawser.transport.TlsKey;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -60,8 +61,9 @@ class HttpsTrustTest {
     }
 
     static int curl(TlsKey key, String... options) throws Exception {
+        String curl = Programs.findOrSkip("curl");
         return serving(key, url -> new ProcessBuilder(
-                Stream.concat(Stream.of("curl", "-s", "-o", "/dev/null", "--noproxy", "*", "-m", "60", url),
+                Stream.concat(Stream.of(curl, "-s", "-o", "/dev/null", "--noproxy", "*", "-m", "60", url),
                         Stream.of(options))
                         .toList())
                 .start().waitFor());

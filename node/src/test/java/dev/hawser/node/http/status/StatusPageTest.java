@@ -3,11 +3,10 @@ package dev.hawser.node.http.status;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.admin.ClusterStatus;
-import java.io.File;
+import dev.hawser.testkit.Programs;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -16,9 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,9 +38,7 @@ class StatusPageTest {
     /** Leaves its screenshot in {@code target}. */
     @Test
     void aBrowserShowsItWithinItsContentSecurityPolicy(@TempDir Path folder) throws Exception {
-        Optional<Path> chromium = Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .map(each -> Path.of(each, "chromium")).filter(Files::isExecutable).findFirst();
-        assumeTrue(chromium.isPresent(), "chromium is not installed");
+        String chromium = Programs.findOrSkip("chromium");
         byte[] page = page().overview().getBytes(StandardCharsets.UTF_8);
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/status",
                 exchange -> {
@@ -52,7 +47,7 @@ class StatusPageTest {
                     exchange.getResponseBody().write(page);
                     exchange.close();
                 });
-        List<String> command = new ArrayList<>(List.of(chromium.get().toString(), "--headless", "--disable-gpu",
+        List<String> command = new ArrayList<>(List.of(chromium, "--headless", "--disable-gpu",
                 "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
                 "--disable-sync", "--enable-logging=stderr", "--user-data-dir=" + folder.resolve("profile"),
                 "--window-size=1400,2000", "--screenshot=target/status-600.png", "--dump-dom",
