@@ -30,7 +30,7 @@ It never crashed under `bench/press/run`, and its neighbours still suffered. Eac
 |---|---|---|
 | A neighbour's calls took hundreds of milliseconds beside floods of small requests | Netty serves every ready socket in each round, so time goes by connections, not tenants | `LoopShare`. Frames of 512 requests, not 4,096, then took a neighbour's p99 for reads from 90 to 19 ms beside a flood of reads. |
 | The collector ran for up to 44% of the time | Pages were read and then refused: 32,742 refused to 2,045 served | A payer that was just refused is refused before the read. HTTP pages served went from 351 to 2,863, in a slightly longer run. |
-| New connections waited over 3 s | On epoll Netty accepted one connection a round. I first raised its limit of 16, which changed nothing. | It now takes 256. A test shows 1 accepted before and most of 40 after; the press has not been repeated. |
+| New connections waited over 3 s | On epoll Netty accepted one connection a round. I first raised its limit of 16, which changed nothing. | It now takes 256. At `3b0796c` the neighbour's failed calls went from 102 to 0 in seven scenarios, but its p99 rose in all seven (10 to 42 ms, 54 to 274), and far more of the tenant's connections came and went. The slow accept had probably been throttling its handshakes. |
 | No HTTPS handshake of a busy host finished | Those waiting for their turn were evicted as the oldest of 512 | They wait apart, and get their turn back if they leave. |
 
 The pools bound memory, but not the rate at which it is allocated. Beside a tenant that reads large pages at full speed, a
