@@ -52,7 +52,9 @@ final class FinalAudit {
     }
 
     void write(Account account, List<Event> events) throws InterruptedException {
-        Request.Append append = account.append(Request.Append.ANY_VERSION, events);
+        // Not remembered as the last one sent, or the load could take its ids for other content first.
+        Request.Append append = new Request.Append(account.key, account.stream.tenant(), account.stream.name(),
+                Request.Append.ANY_VERSION, events);
         account.learn(append, insist(account, () -> caller.append(Via.CLIENT, 0, append)));
     }
 
