@@ -245,7 +245,8 @@ and 290, all among the 300 of 4,096 that were moving. A leader wrote the new key
 move's learners, and that roster waited for its turn to copy. Turns get up to eight times rarer while appends are late.
 On 10 nodes and 1,024 shards at 2,500 appends a second, a rotation took 10.6 s alone and 39.3 s behind a move of every
 shard. A first try of that experiment showed little (4.5 and 10.1 s), because it had no load, and an idle node does not
-pace copies. A leader now writes floors without waiting for a copy.
+pace copies. A leader now writes floors without waiting for a copy. The same experiment then took 14 to 15 s alone, with the 5 s
+that outlast clients' leases, and 17.7 s behind the move, when about 700 shards were still moving.
 
 **The pager could not have kept up.** It took 97 events a page, and a page costs at least one fresh read. With 24 busy
 loops, the median page took 179 to 742 ms while fresh reads took 125 to 397 ms, so it read at most 320 events a second
@@ -260,8 +261,8 @@ page and the start of the next, where it does nothing but record the page. By re
 queued for the recorder's lock, and each hand-over waited for a busy scheduler. One thread now writes the history from a queue.
 
 These two changes have a price. On 8 cores with no busy loops, 0.1.0 then failed `moves` three times of three: it wrote 1,400 to
-3,100 events in the first 20 s and stayed overloaded, with a third of the CPU in the nodes' compilers. Probably the lock had
-been holding the load back. The scenario's rate was left as it is. That control also corrected a wrong guess, that the
+3,100 events in the first 20 s and stayed overloaded, with a third of the CPU in the nodes' compilers. With the new pager and
+the old lock it passed twice, so the lock had been holding the load back. The scenario's rate was left as it is. That control also corrected a wrong guess, that the
 client's new leases had cost the throughput.
 
 Starvation also costs elections. With 24 busy loops, the terms of the 4,096 shards rose by 13,000 in the 45 s after the load
@@ -290,7 +291,10 @@ ended a cut-off node's service.
 Against the new client the liar [has had no success](../docs/internals/torture.md#results). But in `moves` on 8 cores, six of seven runs
 ended when the operator's otherwise idle client got no lease in 10 s, against none of three with 0.1.0's client. No node
 refused to confirm; another process measured 0.3 to 2.2 s for a confirmation. By reading, a renewal that takes over 2 s
-arrives after its lease has ended.
+arrives after its lease has ended. Once that was mended, none of four runs ended so.
+
+Seed 700000022 failed by torture's own mistake. The load resent the id of an append that had to succeed with other content,
+and got there first. Such appends are now hidden from the load, and the seed's first minute then passed.
 
 ## Can it fail?
 
