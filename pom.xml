@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.hawser</groupId>
   <artifactId>hawser-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Hawser</name>
   <description>A sharded, replicated event log that believes nothing it cannot prove.</description>

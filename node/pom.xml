@@ -3,7 +3,7 @@
   <parent>
     <groupId>dev.hawser</groupId>
     <artifactId>hawser-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>hawser-node</artifactId>
   <description>The server process: configuration, threads, sockets and HTTP.</description>

@@ -13,7 +13,7 @@
     <dependency>
       <groupId>dev.hawser</groupId>
       <artifactId>hawser-client</artifactId>
-      <version>0.1.0</version>
+      <version>0.2.0-SNAPSHOT</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
