@@ -98,7 +98,7 @@ Promises that torture's rules do not cover:
 
 | Promise | Gap | Exercised elsewhere by |
 |---|---|---|
-| P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](../docs/reference/scale.md#power-cuts) |
+| P1, power loss | A killed process keeps its page cache. | the simulator; `torture load` with [power cuts](runs-at-scale.md#power-cuts) |
 | P3; floods at a bounded cost; the alarm for two signed histories | Torture forges and floods nothing. | hostile seeds, for frames |
 | P7 for exports and HTTP feeds | Trespasses are appends, reads, receipts, client-port feeds and lookups. | |
 | P9 for a key that was rotated out, and on the peer port; a paused twin | The liar has a removed or revoked key, and talks only to clients. | the simulator |

@@ -51,7 +51,7 @@ shards had returned:
 | **4** | 2.8 GB | 17 s | 16; 17 |
 
 A slower copy bought nothing, so it was not kept. Their worst seconds, 24 to 33 ms, were those in which the node's links
-came up. The [published run](../docs/reference/performance.md#faults-and-overload) includes the return of 820 shards, and just misses.
+came up. The [published run](runs-on-one-machine.md#faults-and-overload) includes the return of 820 shards, and just misses.
 
 ## One long shard
 

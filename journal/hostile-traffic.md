@@ -1,7 +1,7 @@
 # What hostile traffic costs
 
 Forged and garbled traffic at the rate of the real load must cost under 10% of capacity. The
-[final figures](../docs/reference/performance.md#hostile-traffic) are within that. Those below are one run each, of the standard load with
+[final figures](runs-on-one-machine.md#hostile-traffic) are within that. Those below are one run each, of the standard load with
 data in memory, on a host whose speed changed by a third within the hour. One run's loss is good to about four points, so the
 designs were judged mainly by the CPU of each thread.
 

@@ -1,7 +1,7 @@
 # Moves and removals under load
 
 300 shards should move with a stall within 250 ms and a p99 within 50 ms. Fifteen JVMs share 32 cores here, and more than
-half of the cores are busy before the move starts. [Performance](../docs/reference/performance.md#changes-under-load) has the result.
+half of the cores are busy before the move starts. [The runs](runs-on-one-machine.md#changes-under-load) have the result.
 
 ## Pacing a catch-up (14e3d7d)
 

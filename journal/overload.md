@@ -26,7 +26,7 @@ the quickest of the last 5 to 10 s. That memory lets a disk that has become slow
 
 Checked seals are now digests in a flat table, 131,072 of them in 4 MB on a large node.
 
-[Performance](../docs/reference/performance.md#faults-and-overload) has the results.
+[The runs](runs-on-one-machine.md#faults-and-overload) have the results.
 
 ## What went wrong
 

@@ -35,6 +35,6 @@ of 10 s let the page cache absorb what the disk might not sustain. The peers wer
 by its worst 5 s. We did not try ZGC at 4,096 partitions, Kafka with sync at 4,096, or NATS with sync or 4,096 streams.
 **Reproducing it.** `bench/kafka` first used Kafka's own `ProducerPerformance`, which has no Poisson arrivals, no tenants
 and no clock of when a record was due. At 50,000/s it printed no result within 100 s. It now has a driver of its own,
-with these settings. Its [one run](../docs/reference/performance.md#beside-kafka-and-nats) agreed on CPU at 4,096 partitions (2,673
+with these settings. Its [one run](runs-on-one-machine.md#beside-kafka-and-nats) agreed on CPU at 4,096 partitions (2,673
 against 2,470 µs) and at 100,000/s (199 against 201), and had worse tails: 26 against 21 ms, and 54 against 14.6. The
 virtual machine waited 24 to 66 CPU seconds for its host in those runs, but we did not show that this was the cause.

@@ -1,6 +1,6 @@
 # Small boxes, and many of them
 
-[Scale](../docs/reference/scale.md) has the figures. This is how they came about. Every number is from one run on noisy machines.
+[The runs](runs-at-scale.md) have the figures. This is how they came about. Every number is from one run on noisy machines.
 
 ## What could be had
 
@@ -132,7 +132,7 @@ pulse cost 135 µs, and the profile is flat: ten processes share a core's 1 MB c
 The real 300 then served only 5,503 and 10,023 of 12,500 a second, and we blamed the cost of an append. That was a **wrong
 guess**. At the same density, 75 processes on eight cores served twice their share on the same CPU: a flush costs much and an
 entry little, so the nodes fill the machine at any rate. What fell behind was the load's one thread, among 475 runnable ones.
-With eight threads, [all is served](../docs/reference/scale.md#many-nodes-on-one-machine).
+With eight threads, [all is served](runs-at-scale.md#many-nodes-on-one-machine).
 
 The tail is still missed. A node's profile is flat: SHA-256 8%, system calls 16%, signatures 5%, and the rest is quickly
 compiled code on cold caches. These ran on two such machines, whose speeds differ.

@@ -35,7 +35,7 @@ It never crashed under `bench/press/run`, and its neighbours still suffered. Eac
 
 The pools bound memory, but not the rate at which it is allocated. Beside a tenant that reads large pages at full speed, a
 512 MiB heap still collects for a third of the time, with full collections of up to 57 ms, and
-[the neighbour misses the latency limit](../docs/reference/performance.md#one-tenant-past-its-limits). I expected the early refusal to mend
+[the neighbour misses the latency limit](runs-on-one-machine.md#one-tenant-past-its-limits). I expected the early refusal to mend
 that, and for pages on the client port the p99 got worse (248 ms before, 594 after, one run each). Pages that go from the log
 to the socket without becoming objects are the likely remedy; it is untested.
 

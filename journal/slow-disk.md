@@ -38,7 +38,7 @@ or two members are down, it takes everything as before. A node that leads nothin
 **Wrong guess.** We expected that resuming at a quarter of the queue would keep the replicas more level. But everything
 that was declined is then asked for at once, and appends were refused again.
 
-**Afterwards.** On another machine, where the p50 is 6.5 ms and not 4.2, [three runs](../docs/reference/performance.md#faults-and-overload) held
+**Afterwards.** On another machine, where the p50 is 6.5 ms and not 4.2, [three runs](runs-on-one-machine.md#faults-and-overload) held
 the limit once. The stalls and nearly all refusals were gone. The worst window was still over 25 ms in two, and we did not trace why.
 
 **Left alone.** Making the next segment ahead of time would remove the longest gap. A segment is named after its first

@@ -27,7 +27,7 @@ is the burst of elections.
 ## A slow follower
 
 Three runs missed the limit beside a follower that is stopped half of the time, and none showed that follower to be the cause.
-[A fourth](../docs/reference/performance.md#faults-and-overload) held it.
+[A fourth](runs-on-one-machine.md#faults-and-overload) held it.
 
 | Commit | The p99 of each second, ms | Also in that run |
 |---|---|---|

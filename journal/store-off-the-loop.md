@@ -44,7 +44,7 @@ Five replicas fill their memtables at the same moment, so a majority's syncs wai
 are now written 8,192 rows at a time, and while the log is busy each indexed row pays for copying eight. Zeros are written
 ahead only while groups are usually small. A node now writes 5% more bytes than it keeps.
 
-In the [two-minute runs](../docs/reference/performance.md#much-data) at 21,000 and 23,000 a second, merges raised the disk's traffic
+In the [two-minute runs](runs-on-one-machine.md#much-data) at 21,000 and 23,000 a second, merges raised the disk's traffic
 by a quarter for ten seconds, and no second's p99 passed 23 ms. So merges are cleared at those rates. Pacing was not
 measured alone.
 

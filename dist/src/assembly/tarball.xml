@@ -58,6 +58,9 @@
   </dependencySets>
   <files>
     <file>
+      <source>../CHANGELOG.md</source>
+    </file>
+    <file>
       <source>${project.build.directory}/hawser.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>

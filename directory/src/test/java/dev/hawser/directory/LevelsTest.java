@@ -106,7 +106,7 @@ class LevelsTest {
         assertEquals(7, newer.tenant("acme").bytesPerSecond());
     }
 
-    /** Once a level is released, a new kind needs a new level in {@link Build#CURRENT}: see upgrading.md. */
+    /** Once a level is released, a new kind needs a new level in {@link Build#CURRENT}: see CONTRIBUTING.md. */
     @Test
     void theFirstLevelHasTheseKindsAndNoOthers() {
         assertEquals(

@@ -1,6 +1,9 @@
-# Scale
+# Runs at scale
 
-The aim is 600 nodes on one-core boxes carrying 250,000 appends a second within the [latency limit](../internals/bench.md#the-report).
+Every run of release 0.1.0 and its forerunners on many machines, with its commit and its verdict. The manual has the
+[sizing rules](../docs/operating/sizing.md) that follow from them, and [another entry](scale.md) has how they came about.
+
+The aim is 600 nodes on one-core boxes carrying 250,000 appends a second within the [latency limit](../docs/internals/bench.md#the-report).
 **The rate is nearly carried, but far outside the limit.**
 
 | Target | Measured | |
@@ -24,9 +27,9 @@ The aim is 600 nodes on one-core boxes carrying 250,000 appends a second within 
 | Box | A virtual machine with 1 AMD EPYC core, 4 GiB and an 8 GiB data disk. |
 | Network | Tunnels that run on the box's own core, with a round trip of 1 to 2 ms or more. With the disk's driver, they take more CPU than the node does. |
 | Noise | Boxes differ in speed by up to a factor of 2. A busy box loses up to a quarter of its time to the host. |
-| Load | [`hawser bench`](../internals/bench.md#many-load-machines) on other boxes: 2,048-byte events and 5 replicas. |
+| Load | [`hawser bench`](../docs/internals/bench.md#many-load-machines) on other boxes: 2,048-byte events and 5 replicas. |
 
-Clusters come from [`cluster init`](../using/cli.md#real-machines), with 5 zones and default settings. Each figure is one run. Times
+Clusters come from [`cluster init`](../docs/using/cli.md#real-machines), with 5 zones and default settings. Each figure is one run. Times
 are in ms, as p50 / p99 of appends. A refusal or a timeout is a miss. No run gave a wrong answer.
 
 ```text
@@ -97,7 +100,7 @@ blank runs are void, since a load machine gave no result.
 The same 60 cores as 15 boxes of four acknowledged about 143,000 of 250,000 a second, and refused the rest (`f2e7e96`, 20 s
 after 30 s of warm-up). One of the 14 load machines started 10 s late, so that figure is a sum of their reports.
 
-The [journal](../../journal/placement.md) compares placements with few and many peers.
+The [journal](placement.md) compares placements with few and many peers.
 
 ## Power cuts
 
@@ -113,7 +116,7 @@ one append.
 ## Many nodes on one machine
 
 `bench/crowd NODES SHARDS RATE` runs a process for each node. These rows are of commit `f2e7e96` on 32 cores, with reads,
-for 15 s after 20 s of warm-up. The [journal](../../journal/scale.md#hundreds-of-jvms-on-one-machine) has how `cluster up` tunes such processes.
+for 15 s after 20 s of warm-up. The [journal](scale.md#hundreds-of-jvms-on-one-machine) has how `cluster up` tunes such processes.
 
 | Processes | Up in | PSS of each, idle / loaded | Idle CPU | Offered | Acknowledged | p50 / p99 | Elections |
 |---|---|---|---|---|---|---|---|
@@ -133,24 +136,4 @@ The last row ran with `-Xmx2g`. There `status` took 11 to 13 s. Five times, `ben
 every node after 2.0 to 3.5 s, with a median of 2.6.
 
 On separate boxes, commit `7a5cbd9` ran 1,000 nodes, eight to a process, on 125 of them. They acknowledged 12,274 of 12,500
-appends a second with reads, at 35 / 659, with [1,339 elections](../../journal/election-storms.md#elections-with-no-fault) in 30 s.
-
-## Sizing
-
-| For | Allow |
-|---|---|
-| Cores, on boxes like these | One for every 150 appends a second with a read of each, to hold the latency limit. One for every 400 gives a p99 near 100 ms on 60 boxes, and near 200 on 600, but leaves no room for faults or moves. One for every 2,000 without reads, if under 1% may be refused. |
-| Cores, on fewer and larger machines | Fewer, if the network costs less than these tunnels: see [performance](performance.md). |
-| Memory | 4 GiB a box is ample: a busy node took about 450 MiB. A node runs in a 48 MiB heap, or packed in 5 to 10 MiB. |
-| Disk | 13 KB in all for each 2 KB append, for ever. |
-| Several nodes on a box | Run them in one process, or set [`cores`](../operating/configuration.md#node-settings). Raise `failure-timeout` by 600 ms for every 16 nodes on a core. |
-
-## Limits
-
-- **A one-core node needs up to two minutes of load to warm up.** Until then the JIT compiler competes with it, also after a
-  restart. Make the [start-up cache](../using/cli.md#environment) on each machine first.
-- **The slowest boxes set the tail.** A quorum hides a slow follower, but not a leader whose core is full. Its appends can wait for seconds.
-- **Many clients cost more than few.** A client with little to send to each node sends each request in a packet of its own.
-- **Moves, repairs and long scans compete with appends.** Move a few shards at a time on boxes that are already busy.
-- **Every node holds and verifies the whole directory.** Rotating all keys costs each node work for every other.
-- **Commands talk to every node.** `status`, `keys rotate` and `credential revoke` open a connection to each.
+appends a second with reads, at 35 / 659, with [1,339 elections](election-storms.md#elections-with-no-fault) in 30 s.
