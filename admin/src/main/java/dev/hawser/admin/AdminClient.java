@@ -8,9 +8,11 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Vouch;
+import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -115,7 +117,8 @@ public final class AdminClient {
 
     /** As of the latest routes that have been proved to the client. */
     public DirectoryQuorum quorum() {
-        return new DirectoryQuorum(client.directoryMembers());
+        ClusterMap map = client.provenMap();
+        return new DirectoryQuorum(map == null ? List.of() : map.seating(Shards.DIRECTORY).generations());
     }
 
     /** Tries briefly to get later routes, as the directory may have moved. */
@@ -153,20 +156,21 @@ public final class AdminClient {
     public CompletableFuture<Answers<Boolean>> readmit(Collection<Integer> nodes, byte[] record) {
         HawserClient keyless = patientFor(nodes).withKey("");
         return Answers.of(nodes,
-                node -> keyless.callAsync(node, READMIT, record).handle((_, failure) -> !isForbidden(failure)));
+                node -> keyless.callAsync(node, READMIT, record)
+                        .handle((_, failure) -> code(failure) != ErrorCode.FORBIDDEN));
     }
 
-    private static boolean isForbidden(@Nullable Throwable failure) {
-        return (failure instanceof CompletionException
-                ? failure.getCause()
-                : failure) instanceof HawserException refusal
-                && refusal.code() == ErrorCode.FORBIDDEN;
+    private static @Nullable ErrorCode code(@Nullable Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof HawserException refusal ? refusal.code() : null;
     }
 
-    /** Submits an order at each of these nodes, of which only the directory's leader will take it. */
-    public CompletableFuture<Answers<byte[]>> offer(Collection<Integer> nodes, byte[] record) {
+    /** Submits an order at each of these nodes, of which only the leader will take it. True if one may have. */
+    public CompletableFuture<Boolean> offer(Collection<Integer> nodes, byte[] record) {
         HawserClient brief = patientFor(nodes);
-        return Answers.of(nodes, node -> brief.callAsync(node, ORDER, record));
+        return Answers.of(nodes, node -> brief.callAsync(node, ORDER, record)
+                .handle((_, failure) -> failure == null || code(failure) == ErrorCode.OUTCOME_UNKNOWN))
+                .thenApply(answers -> answers.given().containsValue(true));
     }
 
     /** What a node's directory shows of an order. It fails if the node has not applied the order after a short wait. */

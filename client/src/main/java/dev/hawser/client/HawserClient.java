@@ -6,7 +6,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.handler.ssl.SslContext;
 import java.nio.charset.StandardCharsets;
@@ -189,10 +188,9 @@ public final class HawserClient implements AutoCloseable {
         return ask(new Request.Routes(key), Reply.Routes.class);
     }
 
-    /** For the admin commands: the directory's generations in the latest proven routes, or none before the first. */
-    public List<List<Integer>> directoryMembers() {
-        ClusterMap map = ioThreads.provenMap();
-        return map == null ? List.of() : map.seating(Shards.DIRECTORY).generations();
+    /** For the admin commands: the latest map that has been proved to this client, or null before the first. */
+    public @Nullable ClusterMap provenMap() {
+        return ioThreads.provenMap();
     }
 
     /** Proof, as JSON, that the event with this version was committed. {@code hawser verify} checks it offline. */

@@ -65,6 +65,7 @@ final class ProvenRoutes {
         if (certificate == null || certificate.head().version() <= head.version()) {
             // The genesis names members too, who may have handed over long before the profile was written.
             requireNotSuperseded(map.seating(Shards.DIRECTORY).settled());
+            requireNotOlder(map);
             return this;
         }
         TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), BOUNCY_CASTLE);
@@ -85,6 +86,7 @@ final class ProvenRoutes {
             }
             nextMap = ClusterMap.decode(encoded);
         }
+        requireNotOlder(nextMap);
         // Later successions are not taken: only those that led to a signature are confirmed by the directory.
         int used = certificate.seals().stream().filter(seal -> signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
@@ -124,6 +126,10 @@ final class ProvenRoutes {
         return membershipProof.checkpoint().body().generation();
     }
 
+    private void requireNotOlder(ClusterMap offered) {
+        ProofException.require(offered.version() >= known.routesVersion(), "its routes are older than the profile");
+    }
+
     private void requireNotSuperseded(int generation) {
         ProofException.require(generation >= known.directoryGeneration(),
                 "it rests on members that had already handed the directory over");
@@ -155,6 +161,6 @@ final class ProvenRoutes {
         }
         return new Retirements(Math.max(before.version(), map.version()),
                 Math.max(before.authorityFloor(), authorityFloor), floors, keys, members,
-                Math.max(before.directoryGeneration(), directory.settled()));
+                Math.max(before.directoryGeneration(), directory.settled()), before.routesVersion());
     }
 }

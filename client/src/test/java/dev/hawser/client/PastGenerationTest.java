@@ -37,7 +37,7 @@ class PastGenerationTest extends ClientFixture {
     private static final List<Integer> PRESENT = List.of(2, 3, 4);
     private static final List<Integer> LIARS = List.of(1, 2);
     private static final Retirements CURRENT = new Retirements(5, 0, Map.of(), Map.of(),
-            Map.of(0, FOUNDERS, 1, PRESENT), 1);
+            Map.of(0, FOUNDERS, 1, PRESENT), 1, 5);
 
     @Test
     void aClientThatHasSeenTheMoveTakesNothingFromThem() {
@@ -50,6 +50,14 @@ class PastGenerationTest extends ClientFixture {
         forgeries().forEach(forged -> assertRefused(founding(CURRENT), forged));
         assertRefused(founding(CURRENT), new RoutesProof(null, List.of(), List.of(), null, null));
         assertEquals(List.of(PRESENT), founding(CURRENT).advance(honest()).routes.shards());
+    }
+
+    @Test
+    void aCurrentProfileRefusesHonestRoutesFromBeforeAShardMoved() {
+        RoutesProof old = proof(4, 1, PRESENT, List.of(1), List.of());
+        assertEquals(4, founding(CURRENT.withRoutesVersion(0)).advance(old).head.version());
+        assertTrue(assertThrows(ProofException.class, () -> founding(CURRENT).advance(old)).getMessage()
+                .contains("older than the profile"));
     }
 
     @Test

@@ -183,7 +183,8 @@ public final class Admin implements AutoCloseable {
         try {
             calls.order(record);
         } catch (HawserException failure) {
-            if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
+            // A refusal is one node's word, and that node now holds a signed order.
+            if (failure.code() != ErrorCode.OUTCOME_UNKNOWN && !await(calls.offer(calls.quorum().members(), record))) {
                 throw CliException.of(failure.code(), failure.code() == ErrorCode.FORBIDDEN
                         ? failure.failure().message()
                         : "the directory took no order, and `hawser status` says why: " + failure.getMessage());

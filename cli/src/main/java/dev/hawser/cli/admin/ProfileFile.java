@@ -7,6 +7,7 @@ import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
+import dev.hawser.protocol.trust.ClusterMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -51,7 +52,9 @@ final class ProfileFile {
     /** The retirements of the latest confirmed directory, which has every order of this session. */
     static Retirements currentRetirements(Admin admin) {
         DirectoryView view = admin.directory();
-        return view.topology().retirements(view.version());
+        admin.calls().refreshQuorum();
+        ClusterMap signed = admin.client().provenMap();
+        return view.topology().retirements(view.version()).withRoutesVersion(signed == null ? 0 : signed.version());
     }
 
     /** Records the current retirements, so that neither a client nor {@code verify} believes those keys. */

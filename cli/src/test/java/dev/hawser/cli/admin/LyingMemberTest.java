@@ -63,14 +63,19 @@ class LyingMemberTest {
     }
 
     @Test
-    void anOrderThatItDropsAndCallsDoneIsStillCarriedOut() throws Exception {
+    void anOrderThatItDropsAndCallsDoneOrRefusedIsStillCarriedOut() throws Exception {
+        revokeDespite(new Reply.Result(new byte[0]));
+        revokeDespite(Reply.Failure.of(ErrorCode.FORBIDDEN, "no"));
+    }
+
+    private void revokeDespite(Reply lie) throws Exception {
         String key = cluster.ok("credential create --admin --json").json().get("key").asText();
         // The command picks a node at random, so whichever gets the order first drops it for the liar.
         AtomicBoolean dropped = new AtomicBoolean();
         for (int node = 1; node <= 5; node++) {
             cluster.replace(node, "order", honest -> (credential, call) -> dropped.getAndSet(true)
                     ? honest.call(credential, call)
-                    : new Reply.Result(new byte[0]));
+                    : lie);
         }
         LIARS.forEach(liar -> cluster.replace(liar, "outcome",
                 _ -> (_, call) -> result(done(WireReader.whole(call.body(), Id128::read))::write)));
@@ -117,6 +122,7 @@ class LyingMemberTest {
     void theyCannotKeepARetirementOutOfTheTrustFiles() throws Exception {
         Topology before = directoryAt(1).topology();
         cluster.ok("keys rotate --node 4");
+        assertTrue(Profile.load(cluster.profile).retirements().routesVersion() > 0);
         showInstead(LIARS, _ -> before);
         cluster.ok("trust export --out " + dir.resolve("trust"));
         assertEquals(KeyRank.of(0, 2),

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public record TrustRootFile(String cluster, Retirements retirements) {
     public static final String NAME = "trust.root";
     public static final List<String> SETTINGS = List.of("cluster", "directory-version", "authority-floor",
-            "directory-generation", "authority-key", "directory-members", "key-floor");
+            "directory-generation", "routes-version", "authority-key", "directory-members", "key-floor");
 
     private static final String REMOVED = "removed";
 
@@ -36,7 +36,8 @@ public record TrustRootFile(String cluster, Retirements retirements) {
                 table(file, "key-floor", rank -> rank.equals(REMOVED) ? KeyRank.NONE_VALID : number(rank, 18)),
                 table(file, "authority-key", key -> hex(key, "a key")), table(file, "directory-members",
                         nodes -> Stream.of(nodes.split(" +")).map(node -> (int) number(node, 9)).toList()),
-                file.optional("directory-generation", value -> (int) number(value, 9), 0));
+                file.optional("directory-generation", value -> (int) number(value, 9), 0),
+                file.optional("routes-version", value -> number(value, 18), 0L));
         // Floors alone would let a retired authority name a successor of its own, and retired members theirs.
         if (!known.equals(Retirements.NONE)
                 && !(known.authorityKeys().containsKey(known.authorityFloor())
@@ -62,7 +63,8 @@ public record TrustRootFile(String cluster, Retirements retirements) {
         }
         List<String> lines = new ArrayList<>(
                 List.of("directory-version = " + known.version(), "authority-floor = " + known.authorityFloor(),
-                        "directory-generation = " + known.directoryGeneration()));
+                        "directory-generation = " + known.directoryGeneration(),
+                        "routes-version = " + known.routesVersion()));
         new TreeMap<>(known.keyFloors()).forEach((node, floor) -> lines
                 .add("key-floor = " + node + " " + (floor == KeyRank.NONE_VALID ? REMOVED : floor.toString())));
         // Last, since they are required: a file that is cut short is refused, and does not just know less.
