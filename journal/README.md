@@ -59,3 +59,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Files as they arrive](files-as-they-arrive.md)
 - [One account of memory, and shares of each pool](shared-pools.md)
 - [Modules, packages and names](layout.md)
+- [A review of the trust boundary](trust-review.md)

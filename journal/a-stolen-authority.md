@@ -52,7 +52,7 @@ Owner and thief hold the same secret, so any rule that lets one undo the other's
 |---|---|
 | A waiting time before an authority can retire or be succeeded | It delays the owner's lockout by as much, and either side can veto for ever. |
 | A veto in `node.conf`, as proof of owning the machines | Nodes would replay one directory to different states, and every verifier would need the same exception. |
-| A second, offline key that the genesis names, or a commitment to the next key | It works, and is the way forward. No 0.1.0 cluster has one, and one added by order can be added by the thief first. It changes the chain that receipts are verified by. |
+| A second, offline key that the genesis names, or a commitment to the next key | It stops the rotation, but [not the takeover](trust-review.md#a-thief-who-moves-first). No 0.1.0 cluster has one, and one added by order can be added by the thief first. It changes the chain that receipts are verified by. |
 
 None is built. The authority can also enrol keys for a majority of nodes without any order, so recovery is a race in any case,
 and the docs say so.

@@ -1,0 +1,70 @@
+# A review of the trust boundary
+
+A model that had written none of it read the signed routes, leases, removal, recovery, the operators' commands and the
+proofs' trust rules, and compared the tests that changed with those of 0.1.0. It read cursors only through their tests, and
+did not read the code that builds `ca.pem` and `crl.pem`. No person has reviewed any of this.
+
+## Found
+
+Most are one mistake: a rule looked at *retired keys*, and forgot nodes that have lost a seat but keep their keys, or it
+counted voices without asking whose they were.
+
+| Who | Got | Now | Shown by |
+|---|---|---|---|
+| A past generation of the directory, which is one node if the cluster grew from one | signed routes for a new client with a current profile, or showed it the genesis alone | The profile pins the generation. | `PastGenerationTest`: each forgery holds without the pin |
+| The same | did so to a node that forwards, which had no profile and began at the genesis | It begins at its own copy, before each request. | `PastGenerationTest` |
+| A shard's former members | replayed honest routes from before the move | The profile pins the routes' version. | `PastGenerationTest`: they hold without the pin |
+| Any two nodes | made `credential revoke` succeed with the key in force; kept a retirement out of `trust.root`; hid a credential | A majority of the directory, as the signed routes name it | `LyingMemberTest` failed before |
+| One node that is all that answers, even an honest one | gave `trust export` its copy as current | Refused | the same |
+| Any one node | made `keys recover` say that the cluster was lost | A majority must refuse, or confirm the new key. | the same |
+| Any one node | refused an order, and could submit it later | The order is offered to the members before a refusal is believed. | `LyingMemberTest`; not run on the old code |
+| An order that was slow to commit | shortened the wait of `credential revoke` for a removed node, which ran from the signing | It allows for the 20 s in which an order is offered. | reading only |
+
+For the commands we weighed signing the whole topology and the audit list into the directory's head. That makes a second
+commit for every order, and freshness still needs a majority to be asked. So we ask the majority. The price is that two
+liars and one absent member of five now stop a command, where they used to steer it, and a list is fetched three times.
+
+Routes and receipts keep different rules for a past generation. Routes are about now, so it counts for nothing. A receipt
+is about then, and refusing it would end every honest receipt at each move of the directory; it needs as many signers as
+the present generation does.
+
+## A thief who moves first
+
+A commitment to the next authority's key, kept offline, does stop a thief from *rotating*, and needs no change to proofs.
+We did not build it, because the thief does not need to rotate. This is by argument, from the directory's rules:
+
+- `node add` and `node drain` put the directory and every shard on the thief's machines, and `node remove` then makes the
+  owner's nodes erase their keys. The owner's recovery order goes to a directory that ignores it.
+- With no order at all, the authority can enrol newer keys for the directory's members.
+
+To stop those, enrolling a key and moving a shard must need the offline key. That key is then the authority, and its theft
+is the same problem. A contest by an earlier authority serves the thief as well as the owner, and would undo every
+recovery. A recovery order that nodes obey outside the directory's consensus is a fork from the owner's disks: a restore,
+not a promise about the running cluster. For a cluster of 0.1.0, whoever orders first would choose the offline key.
+
+So the limit stays, and the docs had understated it: they named only rotation. `keys recover` would also have reported
+success on the word of a directory that the thief held, so it now prints that directory's addresses. What can be improved is
+how seldom the file is needed: `tenant create` still opens it.
+
+## The reproductions of 0.1.0
+
+All five scripts ran against the fixed code, with their mocks ported and bundles copied before each removal. No false
+acknowledgement was believed (60 of 60, 30 of 30 and 1,220 of 1,220 were in the log), the mocks saw no payload or key, and
+both verifiers refused both forged receipts. The spliced export verifies only in format 1, which is not called complete.
+
+## The changed tests
+
+One assertion had been lost: that a forwarding client asks no other node for routes. It is back. The rest are as strict or
+follow a change of behaviour. Two rules excuse more, and must: an entry may now be the tail of any attempt, and a revoked
+key over HTTPS is excused for 30 s while any node is unconfirmed, since a node that is not current passes requests on.
+
+## Left open
+
+- A client with an old profile that takes forged routes, because the honest seeds were over a second late, keeps them. Their
+  version is higher, so later honest proofs are not examined.
+- A statement that the directory gave about a shard's former members makes receipts until its signers' keys are rotated.
+- Callers without a key share one pool, so by flooding it a thief can delay the first order of `keys recover`.
+- A list that no majority confirms is printed with a warning, because it must work while orders arrive.
+- The "Known gaps" of the promises are each a design of their own: signed
+  HTTPS requests, an online signer of short-lived certificates, encryption at rest, a disk quota for each shard, a backlog
+  that spills to disk, and positions that count only a tenant's own entries.
