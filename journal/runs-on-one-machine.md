@@ -154,9 +154,10 @@ answer on the node's. [The journal](hostile-traffic.md) has the profiles, and wh
 
 `bench/press/run`, one run of 4 s for each scenario, on a 32-core AMD EPYC machine. Six nodes have 512 MiB heaps. One tenant presses node 1
 at ten times [its share](../docs/reference/limits.md#pools), and retries after 100 ms. A neighbour makes 600 appends and reads a second at that node, and
-uses each other pool three times a second. No node crashed. In seven scenarios that open thousands of connections, up to 24 of the
-neighbour's calls failed, the reported ones being new connections that took over 3 s. That run (`f8273b1`) accepted one connection in each
-round of a loop, where the node now accepts 256; it has not been repeated. The flood of idle HTTPS connections was not reached.
+uses each other pool three times a second. No node crashed. Eight scenarios that open thousands of connections were run again at `3b0796c`, after the node
+had learnt to accept 256 in a round, and then none of the neighbour's calls failed. The table is of the earlier run (`f8273b1`), in which up to 24 did.
+The later run's p99s supersede it, and all **miss**: HTTPS connections 41, monitoring 42, stream feeds 57, appends 64, the feed of all
+tenants 237, pages 294, forwarded pages 474; and unread replies on the client port 274.
 
 | The tenant presses with | The neighbour's p99 in ms, the worse of appends and reads | Limit of 25 |
 |---|---|---|

@@ -17,6 +17,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.directory.records.Access;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.Node;
+import dev.hawser.transport.Envelopes;
 import dev.hawser.transport.Sockets;
 import dev.hawser.wire.WireWriter;
 import io.netty.buffer.Unpooled;
@@ -122,8 +123,8 @@ class SharesTest {
     @Test
     void repliesThatNobodyReadsStayWithinTheirTenantsShare() {
         WireWriter frame = new WireWriter();
-        IntStream.range(0, 40)
-                .forEach(i -> new Request.Read(hog, "hog", "large", 1, 2, false, null).write(frame.number(i)));
+        Request read = new Request.Read(hog, "hog", "large", 1, 2, false, null);
+        IntStream.range(0, 40).forEach(id -> Envelopes.writeRequest(id, read, hog, frame));
         Pool bytes = node.pools().get(Resource.BYTES);
         long refusedBefore = bytes.refusals();
         List<Channel> deaf = IntStream.range(0, 8).mapToObj(_ -> Sockets.dial(node.threads().network().next(),
