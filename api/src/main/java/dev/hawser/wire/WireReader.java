@@ -97,6 +97,19 @@ public final class WireReader {
         skip(smallNumber());
     }
 
+    /** Refuses what {@link #string} refuses, and makes no string if the text is ASCII. */
+    public void skipString() {
+        int start = position();
+        int bits = 0;
+        for (int left = smallNumber(); left > 0; left--) {
+            bits |= u8();
+        }
+        if (bits >= 0x80) {
+            buffer.position(start);
+            string();
+        }
+    }
+
     public void skip(int length) {
         need(length);
         buffer.position(buffer.position() + length);

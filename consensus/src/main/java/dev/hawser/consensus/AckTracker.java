@@ -85,12 +85,26 @@ final class AckTracker {
 
     /** Records a node's ack of an entry that this replica holds. */
     void matched(int node, long index, Incarnation incarnation) {
-        int at = find(node);
-        if (at >= 0 && (seats[at + INCARNATION_ID] != incarnation.incarnationId() || index >= seats[at + INDEX])) {
+        matched(find(node), index, incarnation.incarnationId(), Quorum.provenRecoveryStatus(node, incarnation, peers));
+    }
+
+    /** The same, from a node that is sure. */
+    void matchedSure(int node, long index, long incarnationId) {
+        matched(find(node), index, incarnationId, RecoveryStatus.RECOVERED);
+    }
+
+    private void matched(int at, long index, long incarnationId, RecoveryStatus recoveryStatus) {
+        if (at >= 0 && (seats[at + INCARNATION_ID] != incarnationId || index >= seats[at + INDEX])) {
             seats[at + INDEX] = index;
-            seats[at + INCARNATION_ID] = incarnation.incarnationId();
-            seats[at + RECOVERY_STATUS] = Quorum.provenRecoveryStatus(node, incarnation, peers).ordinal();
+            seats[at + INCARNATION_ID] = incarnationId;
+            seats[at + RECOVERY_STATUS] = recoveryStatus.ordinal();
         }
+    }
+
+    /** The nonce that the newest configuration seats for a node; 0 if it seats none. */
+    long seatedIncarnationId(int node) {
+        int at = find(node);
+        return at < 0 ? 0 : seats[at + SEATED_INCARNATION_ID];
     }
 
     /** Keeps an ack of an entry past the end of this log. It counts for nothing until that entry arrives. */
@@ -103,8 +117,8 @@ final class AckTracker {
                 : new Ahead(kept.oldest, ack));
     }
 
-    /** Compares the kept acks with the entries that have arrived since. */
-    void catchUp() {
+    /** Compares the kept acks with the entries that have arrived since, and returns whether there were any. */
+    boolean catchUp() {
         Map<Integer, Ahead> kept = ahead;
         if (kept != null) {
             ahead = null;
@@ -115,6 +129,7 @@ final class AckTracker {
                 }
             });
         }
+        return kept != null;
     }
 
     private void reconsider(int node, Ack ack) {

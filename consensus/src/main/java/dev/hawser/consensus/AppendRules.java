@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
@@ -26,25 +27,19 @@ final class AppendRules {
             Membership membership) {
         ControlEntry controlEntry = batch.first().body() instanceof ControlEntry body ? body : null;
         boolean opensTerm = batch.first().term() > before.term();
-        if (opensTerm && controlEntry == null) {
-            return Rejection.UNPROVEN_TERM;
-        }
-        int leader = opensTerm && controlEntry != null
-                ? controlEntry.proof().ballot().candidate()
-                : activeConfiguration.leader();
-        if (batch.seal().node() != leader) {
-            return Rejection.NOT_LEADER;
-        }
-        if (opensTerm
-                ? !activeConfiguration.configuration().honours(batch.seal())
-                : batch.seal().signer().rank() < activeConfiguration.leaderKeyFloor()) {
-            return Rejection.RETIRED_KEY;
-        }
-        if (controlEntry == null) {
-            return null;
-        }
         if (opensTerm) {
-            return checkOpening(activeConfiguration.configuration(), before, controlEntry);
+            if (controlEntry == null) {
+                return Rejection.UNPROVEN_TERM;
+            } else if (batch.seal().node() != controlEntry.proof().ballot().candidate()) {
+                return Rejection.NOT_LEADER;
+            }
+            return activeConfiguration.configuration().honours(batch.seal())
+                    ? checkOpening(activeConfiguration.configuration(), before, controlEntry)
+                    : Rejection.RETIRED_KEY;
+        }
+        Rejection rejection = checkSealer(activeConfiguration, batch.seal());
+        if (rejection != null || controlEntry == null) {
+            return rejection;
         }
         if (activeConfiguration.control() == null
                 || !controlEntry.proof().ballot().equals(activeConfiguration.control().proof().ballot())) {
@@ -53,6 +48,14 @@ final class AppendRules {
         return isStep(activeConfiguration.configuration(), controlEntry.configuration(), membership)
                 ? null
                 : Rejection.UNORDERED_ROSTER;
+    }
+
+    /** Within a term, only its leader seals, with a key that the log has not retired. */
+    static @Nullable Rejection checkSealer(ActiveConfiguration activeConfiguration, Seal seal) {
+        if (seal.node() != activeConfiguration.leader()) {
+            return Rejection.NOT_LEADER;
+        }
+        return seal.signer().rank() < activeConfiguration.leaderKeyFloor() ? Rejection.RETIRED_KEY : null;
     }
 
     /**

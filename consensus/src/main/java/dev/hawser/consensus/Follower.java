@@ -5,6 +5,8 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -75,13 +77,43 @@ final class Follower implements Role {
         for (SealedBatch batch : fresh) {
             replica.append(batch);
             if (!free) {
-                replica.charge(from.node(), batch);
+                replica.charge(from.node(), batch.last().index(), TailBudget.bytes(batch));
             }
         }
+        askProofIfLong();
+        if (!fresh.isEmpty() && fresh.getLast().last().body() instanceof EventBatch && log.lastTerm() == replica.term()
+                && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                && log.lastIndex() > log.committedIndex()) {
+            // The others may have acked these as a block, which means nothing to a replica that missed it.
+            replica.broadcast(new Message.Probe(replica.shard, 0));
+        }
+        return null;
+    }
+
+    /** Takes an entry of the leader's block, if {@link #onAppend} would simply add it to the log's end. */
+    boolean takes(Peer from, Block block, int entry, BlockSeal seal) {
+        if (!log.isExtendedBy(block, entry) || AppendRules.checkSealer(log.activeConfiguration(), seal.onRoot()) != null
+                || !takesEntries()) {
+            return false;
+        }
+        long bytes = TailBudget.bytesOfBatch(block.events(entry));
+        boolean free = TailBudget.isFree(log, block.index(entry), bytes);
+        if (!free && !host.tails().hasRoom(replica, from.node())) {
+            return false;
+        }
+        electionTimer.heardLeader();
+        replica.append(block, entry, seal);
+        if (!free) {
+            replica.charge(from.node(), block.index(entry), bytes);
+            askProofIfLong();
+        }
+        return true;
+    }
+
+    private void askProofIfLong() {
         if (log.lastIndex() - Math.max(log.committedIndex(), proofAskedAt) > LONG_TAIL) {
             askProof();
         }
-        return null;
     }
 
     /** A swamped node leaves for later what the other members can commit without it. */

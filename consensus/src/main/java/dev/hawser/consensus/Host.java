@@ -4,6 +4,8 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
@@ -43,6 +45,11 @@ public interface Host {
 
     /** Stores a run, dropping the shard's entries from its first index on. */
     void append(SealedBatch batch);
+
+    /** Stores an entry of a block at the end of its shard's log. */
+    void append(Block block, int entry, BlockSeal seal);
+
+    Blocks blocks();
 
     /** Whether there is disk space for entries. */
     boolean canAppend();

@@ -5,6 +5,8 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,13 @@ final class Inbox {
                 onProven(replica, checkpointMessage.checkpoint().body().position());
             default -> Rejection.MALFORMED;
         };
+    }
+
+    /** Returns false, having changed nothing, unless the entry is the next from the leader of the replica's term. */
+    static boolean takes(Replica replica, Peer from, Block block, int entry, BlockSeal seal) {
+        return block.term(entry) == replica.term() && replica.leader() == from.node()
+                && !replica.distrusts(from.node(), from.keyRank()) && replica.role() instanceof Follower follower
+                && follower.takes(from, block, entry, seal);
     }
 
     private static @Nullable Rejection fromLeader(Replica replica, int from, long claimedTerm,

@@ -3,6 +3,8 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -12,6 +14,8 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -22,13 +26,11 @@ import org.jspecify.annotations.Nullable;
  * its {@link StepDown} when to go.
  */
 final class Leader implements Role {
-    /** Runs are read, sent and repaired whole, so a hot shard's flush is cut into several. */
-    private static final int RUN_BYTES = 256 << 10;
-
     private final Replica replica;
     private final Host host;
     private final RaftLog log;
     private final ElectionCertificate proof;
+    /** In the order of the {@link MemberSet}. */
     private Progress[] progresses = {};
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
@@ -81,15 +83,9 @@ final class Leader implements Role {
     }
 
     void flush() {
-        int from = 0;
-        int bytes = 0;
+        boolean proposed = !unsealed.isEmpty();
         for (int i = 0; i < unsealed.size(); i++) {
-            bytes += unsealed.get(i).body().weight();
-            if (i + 1 == unsealed.size() || bytes >= RUN_BYTES || i + 1 - from == SealedBatch.MAX_ENTRIES) {
-                seal(List.copyOf(unsealed.subList(from, i + 1)));
-                from = i + 1;
-                bytes = 0;
-            }
+            replica.members().add(this, unsealed.get(i));
         }
         unsealed.clear();
         if (configurationDue) {
@@ -99,34 +95,52 @@ final class Leader implements Role {
                     ? AppendRules.opening(log.configuration(), proof.votes())
                     : schedule.next();
             if (opening || !configuration.equals(log.configuration())) {
-                seal(List.of(next(new ControlEntry(configuration, host.membership().version(), proof))));
+                if (proposed) {
+                    // Seals are delivered in the order in which they were asked for.
+                    replica.members().close();
+                }
+                seal(next(new ControlEntry(configuration, host.membership().version(), proof)));
             }
         }
     }
 
-    private void seal(List<Entry> entries) {
-        host.seal(entries.getLast().hash(), seal -> {
+    private void seal(Entry control) {
+        host.seal(control.hash(), seal -> {
             if (!equals(replica.role())) {
                 return;
             }
-            SealedBatch batch = new SealedBatch(entries, seal);
+            SealedBatch batch = new SealedBatch(List.of(control), seal);
             replica.append(batch);
-            if (batch.first().body() instanceof ControlEntry) {
-                matchProgressToConfiguration();
-            }
+            matchProgressToConfiguration();
             Message.Append append = new Message.Append(replica.shard, replica.term(), List.of(batch));
             for (Progress progress : progresses) {
-                progress.offer(append);
+                if (progress.offer(control.index())) {
+                    host.send(progress.node, append);
+                }
             }
         });
+    }
+
+    /** Appends one of its entries, now sealed in a block, and marks it as skipped for each member that cannot take it. */
+    void publish(Block block, int entry, BlockSeal seal, HeldBlock taken, BitSet[] skipped) {
+        boolean leads = equals(replica.role());
+        if (leads) {
+            replica.append(block, entry, seal);
+            taken.took(entry, replica);
+        }
+        for (int seat = 0; seat < skipped.length; seat++) {
+            if (!leads || !progresses[seat].offer(block.index(entry))) {
+                skipped[seat].set(entry);
+            }
+        }
     }
 
     private void matchProgressToConfiguration() {
         Configuration configuration = log.configuration();
         changing = configuration.target() != configuration.generation();
-        progresses = configuration.members().stream().map(Configuration.Member::node)
-                .filter(node -> node != host.self())
-                .map(node -> Objects.requireNonNullElseGet(progress(node), () -> new Progress(replica, proof, node)))
+        progresses = Arrays.stream(replica.members().others)
+                .mapToObj(
+                        node -> Objects.requireNonNullElseGet(progress(node), () -> new Progress(replica, proof, node)))
                 .toArray(Progress[]::new);
     }
 
@@ -147,7 +161,20 @@ final class Leader implements Role {
             return;
         }
         progress.onAck(ack, held);
-        if (ack.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED || changing) {
+        afterAck(ack.incarnation().recoveryStatus());
+    }
+
+    /** For an entry in this log, from a member that is sure. */
+    void onSureAck(int from, long index, long incarnationId) {
+        Progress progress = progress(from);
+        if (progress != null) {
+            progress.onSureAck(index, incarnationId);
+            afterAck(RecoveryStatus.RECOVERED);
+        }
+    }
+
+    private void afterAck(RecoveryStatus recoveryStatus) {
+        if (recoveryStatus != RecoveryStatus.RECOVERED || changing) {
             reviewConfiguration();
         }
         if (successor != 0) {

@@ -3,7 +3,6 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -48,31 +47,51 @@ final class Progress {
         probe();
     }
 
-    /** Sends a run just sealed, unless the member is still being sent earlier ones or its link is full. */
-    void offer(Message.Append append) {
-        SealedBatch batch = append.batches().getFirst();
-        if (sent == batch.first().index() - 1 && !loading && host.peers().hasRoom(node)) {
-            if (matched == sent) {
-                activeAt = host.now();
-            }
-            sent = batch.last().index();
-            host.send(node, append);
-        } else {
+    /**
+     * Returns whether to send the member the entry just sealed. It gets it from the store instead if it is still being
+     * sent earlier ones, or its link is full.
+     */
+    boolean offer(long index) {
+        if (sent != index - 1 || loading || !host.peers().hasRoom(node)) {
             load();
+            return false;
+        }
+        if (matched == sent) {
+            activeAt = host.now();
+        }
+        sent = index;
+        return true;
+    }
+
+    void onSureAck(long index, long incarnationId) {
+        if (incarnation == null || incarnation.incarnationId() != incarnationId
+                || incarnation.recoveryStatus() != RecoveryStatus.RECOVERED) {
+            hear(new Incarnation(incarnationId, RecoveryStatus.RECOVERED));
+        }
+        match(index);
+    }
+
+    private void hear(Incarnation heard) {
+        if (incarnation == null || incarnation.incarnationId() != heard.incarnationId()) {
+            matched = 0;
+        }
+        if (!heard.equals(incarnation)) {
+            incarnation = heard;
+        }
+    }
+
+    private void match(long index) {
+        if (index > matched) {
+            matched = index;
+            divergedTerm = 0;
+            activeAt = host.now();
         }
     }
 
     void onAck(Ack ack, boolean held) {
-        if (incarnation == null || incarnation.incarnationId() != ack.incarnation().incarnationId()) {
-            matched = 0;
-        }
-        if (!ack.incarnation().equals(incarnation)) {
-            incarnation = ack.incarnation();
-        }
-        if (held && ack.synced().index() > matched) {
-            matched = ack.synced().index();
-            divergedTerm = 0;
-            activeAt = host.now();
+        hear(ack.incarnation());
+        if (held) {
+            match(ack.synced().index());
         }
         rewind(ack, held);
         if (ack.wantsProof() && !proving) {

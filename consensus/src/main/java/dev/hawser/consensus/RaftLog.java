@@ -2,9 +2,14 @@ package dev.hawser.consensus;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -51,6 +56,10 @@ public final class RaftLog {
     private ActiveConfiguration activeConfiguration;
     private ActiveConfiguration committedActive;
     private @Nullable SignedHead tip;
+    /** If the last entry came in a block, its tip is made from these three when an election needs it. */
+    private @Nullable BlockSeal tipBlock;
+    private int tipEntry;
+    private final long[] tipDigests = new long[2 * MerkleTree.WORDS];
     private int cuts;
 
     RaftLog(int shard, Host host, SavedReplica saved) {
@@ -98,13 +107,31 @@ public final class RaftLog {
         return lastTerm;
     }
 
+    long syncedTerm() {
+        return recent.term(syncedIndex);
+    }
+
+    long syncedIndex() {
+        return syncedIndex;
+    }
+
     Position synced() {
         return recent.get(syncedIndex);
     }
 
     @Nullable
     SignedHead tip() {
+        if (tipBlock != null) {
+            Hash previous = Objects.requireNonNull(position(lastIndex - 1)).hash();
+            setTip(new SignedHead(new Header(shard, lastTerm, lastIndex, previous, Hash.at(tipDigests, 0),
+                    Hash.at(tipDigests, MerkleTree.WORDS)), tipBlock.on(tipEntry)));
+        }
         return tip;
+    }
+
+    private void setTip(@Nullable SignedHead newHead) {
+        tip = newHead;
+        tipBlock = null;
     }
 
     /** The newest configuration, committed or not: the one that quorums are counted in. */
@@ -154,6 +181,11 @@ public final class RaftLog {
         return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
     }
 
+    /** Whether the entry at this index has this hash. An entry that is not recent is taken not to. */
+    boolean holdsRecent(long index, Hash hash) {
+        return recent.covers(index) && recent.holds(index, hash);
+    }
+
     /** Whether the log may be cut after this index, which is at most the last. */
     boolean canCutAfter(long index) {
         return index == committedIndex || (index > committedIndex && recent.endsRun(index));
@@ -176,7 +208,22 @@ public final class RaftLog {
         }
         lastIndex = end.index();
         lastTerm = end.term();
-        tip = batch.signedHead();
+        setTip(batch.signedHead());
+    }
+
+    /** Whether an entry of a block comes next, in the term of the last. */
+    boolean isExtendedBy(Block block, int entry) {
+        return block.index(entry) == lastIndex + 1 && block.term(entry) == lastTerm
+                && recent.holds(lastIndex, block.previous(entry));
+    }
+
+    void append(Block block, int entry, BlockSeal seal) {
+        Invariant.check(isExtendedBy(block, entry), "an entry of a block extends the log");
+        recent.add(block, entry, oldestNeeded());
+        lastIndex++;
+        tipBlock = seal;
+        tipEntry = entry;
+        block.copyDigests(entry, tipDigests);
     }
 
     /** A majority of others can commit what this replica has yet to sync. */
@@ -195,7 +242,7 @@ public final class RaftLog {
      */
     boolean markSynced(long index, int cutsThen) {
         if (cuts == cutsThen) {
-            syncedIndex = index;
+            syncedIndex = Math.max(syncedIndex, index);
         }
         return cuts == cutsThen;
     }
@@ -212,7 +259,7 @@ public final class RaftLog {
     /** The store keeps the lost entries until a run takes their place. */
     void loseAfter(long index, @Nullable SignedHead newHead) {
         cutAfter(index);
-        tip = newHead;
+        setTip(newHead);
     }
 
     private void cutAfter(long index) {

@@ -1,7 +1,9 @@
 package dev.hawser.consensus;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
 import java.util.Collections;
 import java.util.List;
 
@@ -27,18 +29,24 @@ final class RecentPositions {
 
     /** Adds the next position. Those from {@code needed} on are kept whatever it takes. */
     void add(Position position, boolean endsRun, long needed) {
-        if (position.index() - needed >= slots) {
+        int at = extend(position.term(), position.index(), endsRun, needed);
+        position.hash().copyTo(ring, at + 1);
+    }
+
+    /** The same for an entry of a block, which is a run by itself. */
+    void add(Block block, int entry, long needed) {
+        int at = extend(block.term(entry), block.index(entry), true, needed);
+        System.arraycopy(block.hashes(), entry * MerkleTree.WORDS, ring, at + 1, MerkleTree.WORDS);
+    }
+
+    private int extend(long term, long index, boolean endsRun, long needed) {
+        if (index - needed >= slots) {
             resize(slots * 2);
         }
-        last = position.index();
+        last = index;
         first = Math.max(first, last - slots + 1);
-        int at = at(last);
-        Hash hash = position.hash();
-        ring[at] = position.term() << 1 | (endsRun ? 1 : 0);
-        ring[at + 1] = hash.a();
-        ring[at + 2] = hash.b();
-        ring[at + 3] = hash.c();
-        ring[at + 4] = hash.d();
+        ring[at(last)] = term << 1 | (endsRun ? 1 : 0);
+        return at(last);
     }
 
     void cutAfter(long index) {
@@ -73,10 +81,17 @@ final class RecentPositions {
 
     /** For a position whose index is covered. */
     boolean holds(Position position) {
-        int at = at(position.index());
-        Hash hash = position.hash();
-        return ring[at] >>> 1 == position.term() && ring[at + 1] == hash.a() && ring[at + 2] == hash.b()
-                && ring[at + 3] == hash.c() && ring[at + 4] == hash.d();
+        return ring[at(position.index())] >>> 1 == position.term() && holds(position.index(), position.hash());
+    }
+
+    boolean holds(long index, Hash hash) {
+        int at = at(index);
+        return ring[at + 1] == hash.a() && ring[at + 2] == hash.b() && ring[at + 3] == hash.c()
+                && ring[at + 4] == hash.d();
+    }
+
+    long term(long index) {
+        return ring[at(index)] >>> 1;
     }
 
     boolean endsRun(long index) {

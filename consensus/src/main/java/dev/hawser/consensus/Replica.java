@@ -6,8 +6,11 @@ import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
@@ -43,6 +46,8 @@ public final class Replica {
     private Role role;
     private AckTracker ackTracker;
     private int leader;
+    /** Of the newest configuration. */
+    private MemberSet members;
     /** Made when needed, so that most commits have nothing to look at here. */
     private @Nullable Checkpoints checkpoints;
     private @Nullable QuorumReads reads;
@@ -65,6 +70,7 @@ public final class Replica {
         incarnationState = new IncarnationState(this, incarnationId);
         leader = hardState.leader();
         ackTracker = new AckTracker(log, host.peers());
+        members = host.blocks().setOf(log.configuration());
         role = new Follower(this, null);
     }
 
@@ -104,17 +110,70 @@ public final class Replica {
         store(batch);
         if (replaces || batch.first().body() instanceof ControlEntry) {
             ackTracker = replaces ? new AckTracker(log, host.peers()) : ackTracker.reseated();
+            members = host.blocks().setOf(log.configuration());
             incarnationState.configurationChanged(before.configuration());
         }
         ackTracker.catchUp();
         deriveCommit();
     }
 
-    /** Charges a run that was just appended to the node that sent it. */
-    void charge(int sender, SealedBatch batch) {
-        if (batch.last().index() > log.committedIndex()) {
+    /** Adds a checked entry of a block. The block's holder sees to its sync and its ack. */
+    void append(Block block, int entry, BlockSeal seal) {
+        log.append(block, entry, seal);
+        host.append(block, entry, seal);
+        if (ackTracker.catchUp()) {
+            deriveCommit();
+        }
+    }
+
+    /** Whether a block's ack may speak for an entry: this replica could send the ack that it stands for, now. */
+    boolean mayAckInBlock(long entryTerm, long index, int cutsThen) {
+        Incarnation incarnation = incarnation();
+        return !closed && term == entryTerm && log.cuts() == cutsThen && log.syncedIndex() >= index
+                && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED && log.activeConfiguration().index() < index
+                && Quorum.holdsSeat(ackTracker.seatedIncarnationId(host.self()), incarnation.incarnationId());
+    }
+
+    /** Counts the ack that a block's ack stands for. The entry's hash is at {@code hashAt} in {@code hashes}. */
+    void onBlockAck(Peer from, long entryTerm, long index, long[] hashes, int hashAt) {
+        boolean news = index > log.committedIndex();
+        if (closed || term != entryTerm || !(news || leads()) || distrusts(from.node(), from.keyRank())) {
+            return;
+        }
+        Hash hash = Hash.at(hashes, hashAt);
+        // A leader's log is never cut, so it holds what it has committed in its term, recent or not.
+        long incarnationId = !news || log.holdsRecent(index, hash) ? incarnationIdAt(index, from.node()) : 0;
+        if (incarnationId == 0) {
+            return;
+        }
+        if (role instanceof Leader leading) {
+            leading.onSureAck(from.node(), index, incarnationId);
+        }
+        if (news) {
+            ackTracker.matchedSure(from.node(), index, incarnationId);
+            deriveCommit();
+        }
+    }
+
+    /**
+     * The nonce that the configuration at an entry seats for a node; 0 if there is none, or that configuration is
+     * forgotten.
+     */
+    private long incarnationIdAt(long index, int node) {
+        if (log.activeConfiguration().index() < index) {
+            return ackTracker.seatedIncarnationId(node);
+        }
+        Configuration.Member member = log.committedActive().index() < index
+                ? log.activeConfigurationAt(index).configuration().member(node)
+                : null;
+        return member == null ? 0 : member.incarnationId();
+    }
+
+    /** Charges what was just appended, through {@code index}, to the node that sent it. */
+    void charge(int sender, long index, long bytes) {
+        if (index > log.committedIndex()) {
             charged = true;
-            host.tails().charge(shard, sender, batch);
+            host.tails().charge(shard, sender, index, bytes);
         }
     }
 
@@ -150,23 +209,29 @@ public final class Replica {
             log.loseAfter(index, tip);
             refundAfter(index);
             ackTracker = new AckTracker(log, host.peers());
+            members = host.blocks().setOf(log.configuration());
             save(hardState.withBlank(true));
             incarnationState.startOver();
         }
     }
 
     void synced() {
-        if (closed) {
-            return;
+        if (!closed) {
+            ackSoon();
+            countSync();
         }
-        ackSoon();
-        countOwnAck();
-        reviewWaiting();
+    }
+
+    void countSync() {
+        if (!closed) {
+            countOwnAck();
+            reviewWaiting();
+        }
     }
 
     private void countOwnAck() {
-        if (log.synced().term() == term) {
-            ackTracker.matched(host.self(), log.synced().index(), incarnation());
+        if (log.syncedTerm() == term) {
+            ackTracker.matched(host.self(), log.syncedIndex(), incarnation());
             deriveCommit();
         }
     }
@@ -383,6 +448,10 @@ public final class Replica {
 
     public HardState hardState() {
         return hardState;
+    }
+
+    MemberSet members() {
+        return members;
     }
 
     Role role() {

@@ -55,15 +55,22 @@ public final class TailBudget {
     }
 
     static boolean isFree(RaftLog log, List<SealedBatch> batches) {
-        return batches.size() == 1 && batches.getFirst().last().index() - log.committedIndex() <= FREE_ENTRIES
-                && bytes(batches.getFirst()) <= FREE_BYTES;
+        return batches.size() == 1 && isFree(log, batches.getFirst().last().index(), bytes(batches.getFirst()));
     }
 
-    private static long bytes(SealedBatch batch) {
+    static boolean isFree(RaftLog log, long lastIndex, long bytes) {
+        return lastIndex - log.committedIndex() <= FREE_ENTRIES && bytes <= FREE_BYTES;
+    }
+
+    static long bytesOfBatch(int events) {
+        return ENTRY_BYTES + (long) EVENT_BYTES * events;
+    }
+
+    static long bytes(SealedBatch batch) {
         long bytes = 0;
         for (Entry entry : batch.entries()) {
             bytes += entry.body() instanceof EventBatch eventBatch
-                    ? ENTRY_BYTES + EVENT_BYTES * eventBatch.unsequenced().eventKeys().size()
+                    ? bytesOfBatch(eventBatch.unsequenced().eventKeys().size())
                     : entry.body().weight();
         }
         return bytes;
@@ -105,9 +112,9 @@ public final class TailBudget {
         return false;
     }
 
-    void charge(int shard, int sender, SealedBatch batch) {
+    void charge(int shard, int sender, long lastIndex, long bytes) {
         Account account = account(sender);
-        Charge charge = new Charge(account, batch.last().index(), bytes(batch));
+        Charge charge = new Charge(account, lastIndex, bytes);
         charges.computeIfAbsent(shard, _ -> new ArrayDeque<>()).add(charge);
         account.used += charge.bytes;
         used += charge.bytes;

@@ -26,7 +26,6 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Membership;
@@ -340,13 +339,12 @@ public final class Directory implements Membership {
     }
 
     @Override
-    public boolean belongs(int shard, UnsequencedAppend unsequenced) {
-        if (shard == Shards.DIRECTORY || unsequenced.tenantId().equals(Id128.ZERO)) {
-            return shard == Shards.DIRECTORY && unsequenced.tenantId().equals(Id128.ZERO);
+    public boolean belongs(int shard, Id128 tenantId, String name, String stream) {
+        if (shard == Shards.DIRECTORY || tenantId.equals(Id128.ZERO)) {
+            return shard == Shards.DIRECTORY && tenantId.equals(Id128.ZERO);
         }
-        Tenant tenant = tenant(unsequenced.tenant());
+        Tenant tenant = tenant(name);
         return tenant == null
-                || (tenant.id().equals(unsequenced.tenantId())
-                        && tenant.shards().shardOf(unsequenced.stream()) == shard);
+                || (tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard);
     }
 }

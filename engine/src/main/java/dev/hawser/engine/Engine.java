@@ -96,7 +96,8 @@ public final class Engine {
         CatchUp catchUp = new CatchUp(loop, flusher, repairs);
         Proposals proposals = new Proposals();
         shards = new ShardSet(loop, hosted, failureDetector,
-                new ReplicaHost(loop, flusher, failureDetector, catchUp, linger), repairs,
+                new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
+                repairs,
                 (shard, set) -> new Appends(shard, set, proposals));
         freshness = new DirectoryFreshness(shards, flusher);
         requestHandler = new RequestHandler(loop, shards, freshness);
@@ -126,6 +127,7 @@ public final class Engine {
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
         failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, shards.led(), shards.timers);
         shards.waits.tick();
+        shards.host.blocks().tick();
         boolean due = shards.timers.tick();
         loop.runDeferred();
         requestHandler.tick(flusher.diskStillNanos() > failure / 6);

@@ -2,6 +2,8 @@ package dev.hawser.storage;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -41,6 +43,9 @@ public interface Store extends AutoCloseable {
 
     /** Adds a run, first dropping the shard's entries from its first index on. Those are never committed ones. */
     void append(SealedBatch batch);
+
+    /** Adds an entry of a block at the end of its shard's log. It is read back as a run of that one entry. */
+    void append(Block block, int entry, BlockSeal seal);
 
     void save(int shard, HardState hardState);
 

@@ -1,5 +1,6 @@
 package dev.hawser.engine.loop;
 
+import dev.hawser.consensus.Blocks;
 import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
@@ -8,10 +9,12 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
 public final class Flusher {
     private static final int FRAME_BYTES = 1 << 20;
-    private static final int STATEMENTS_PER_SEAL = 1 << 16;
+    private static final int STATEMENTS_PER_SEAL = (1 << Seal.MAX_DEPTH) / Block.MAX_ENTRIES;
 
     private record Sync(long ticket, long startedAt, List<Runnable> tasks, int[] shards) {}
 
@@ -44,6 +47,7 @@ public final class Flusher {
     private IntStream.Builder syncing = IntStream.builder();
     private final WireWriter scratch = new WireWriter();
     private @Nullable EncodedMessage lastSent;
+    private @Nullable Blocks blocks;
     private boolean unsent;
     private long syncedAt;
     private long statementsSealed;
@@ -61,6 +65,10 @@ public final class Flusher {
 
     public void use(Signer newer) {
         signer = newer;
+    }
+
+    public void flushWith(Blocks nodesBlocks) {
+        blocks = nodesBlocks;
     }
 
     public void atFlush(Replica replica) {
@@ -105,7 +113,8 @@ public final class Flusher {
 
     private static int weight(Message message) {
         return switch (message) {
-            case Message.Ack _,Message.Probe _ -> 80;
+            case Message.Ack _,Message.Probe _,Message.BlockAck _ -> 80;
+            case Message.Entries entries -> entries.entryWeight();
             case Message.Append append -> append.entryWeight();
             case Message.RepairResponse _,Message.Deltas _ -> FRAME_BYTES;
             default -> 2048;
@@ -139,17 +148,21 @@ public final class Flusher {
     }
 
     public boolean hasWork() {
-        return unsent || !flushing.isEmpty() || !statements.isEmpty() || !afterSync.isEmpty()
+        return unsent || Objects.requireNonNull(blocks).owesAcks() || !flushing.isEmpty() || !statements.isEmpty()
+                || !afterSync.isEmpty()
                 || (!syncs.isEmpty() && syncs.getFirst().ticket <= loop.store.synced());
     }
 
     /** Nothing else runs between a replica's flush and its seals, so its log cannot change in between. */
     public void sealAndSend() {
+        Blocks steady = Objects.requireNonNull(blocks);
+        steady.sendAcks();
         while (!flushing.isEmpty()) {
             List<Replica> due = flushing;
             flushing = new ArrayList<>();
             loop.prefetch.forEach(due.size(), i -> due.get(i).shard(), i -> due.get(i).flush());
         }
+        steady.closeAll();
         sealAll();
         if (unsent) {
             unsent = false;

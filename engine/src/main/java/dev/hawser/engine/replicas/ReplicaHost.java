@@ -1,5 +1,6 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Blocks;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
@@ -19,6 +20,8 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Vouch;
@@ -43,6 +46,7 @@ public final class ReplicaHost implements Host, Peers {
     final ConcurrencyLimit concurrencyLimit;
 
     private final Loop loop;
+    private final ShardTable hosted;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
     private final CatchUp catchUp;
@@ -50,14 +54,17 @@ public final class ReplicaHost implements Host, Peers {
     private final Map<Integer, Vouch> vouches = new HashMap<>();
     private final Linger linger;
     private final TailBudget tails;
+    private final Blocks blocks;
     private long nextBackgroundChangeAt;
     private long copiedAt;
 
-    public ReplicaHost(Loop loop, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp, Linger linger) {
+    public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
+            Linger linger) {
         this.linger = linger;
         copiedAt = loop.now();
         concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
+        this.hosted = hosted;
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;
@@ -66,6 +73,11 @@ public final class ReplicaHost implements Host, Peers {
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
                 + " uncommitted entries than this node has room for. If its shards are down, start their other members"
                 + " or raise `memory` here; if not, suspect that node"));
+        blocks = new Blocks(this, id -> {
+            HostedShard shard = hosted.get(id);
+            return shard == null ? null : shard.replica;
+        });
+        flusher.flushWith(blocks);
         campaigns = new CampaignWindow(timing.patience() / 2);
     }
 
@@ -140,6 +152,18 @@ public final class ReplicaHost implements Host, Peers {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, batch.entries().size());
         loop.counters.add(Counters.Kind.BYTES_STORED, batch.weight());
         loop.store.append(batch);
+    }
+
+    @Override
+    public void append(Block block, int entry, BlockSeal seal) {
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, 1);
+        loop.counters.add(Counters.Kind.BYTES_STORED, block.end(entry) - block.start(entry));
+        loop.store.append(block, entry, seal);
+    }
+
+    @Override
+    public Blocks blocks() {
+        return blocks;
     }
 
     @Override

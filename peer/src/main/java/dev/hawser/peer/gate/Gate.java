@@ -5,8 +5,10 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -20,9 +22,12 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +36,34 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe, so that this work stays on the network threads.
  */
 public final class Gate {
-    /** Shards that this node and one peer were both found to host, at one version of the directory. */
-    private record Shared(long version, boolean[] shards) {
-        boolean contains(int shard) {
-            return Shards.ordinal(shard) < shards.length && shards[Shards.ordinal(shard)];
+    /** Which shards this node and one peer both host. Those found are remembered for one version of the directory. */
+    private final class Shared implements IntPredicate {
+        final long version = membership.version();
+        private final boolean[] found = new boolean[REMEMBERED_SHARDS];
+        private final int peer;
+
+        Shared(int peer) {
+            this.peer = peer;
         }
 
-        void add(int shard) {
-            if (Shards.ordinal(shard) < shards.length) {
-                shards[Shards.ordinal(shard)] = true;
+        @Nullable
+        Rejection check(int shard) {
+            int ordinal = Shards.ordinal(shard);
+            if (ordinal < found.length && found[ordinal]) {
+                return null;
+            } else if (!membership.hosts(shard, self)) {
+                return Rejection.MISROUTED;
+            } else if (!membership.hosts(shard, peer)) {
+                return Rejection.NOT_MEMBER;
+            } else if (ordinal < found.length) {
+                found[ordinal] = true;
             }
+            return null;
+        }
+
+        @Override
+        public boolean test(int shard) {
+            return check(shard) == null;
         }
     }
 
@@ -82,7 +105,8 @@ public final class Gate {
             Rejection rejection = check(from.node(), message, shared);
             boolean costSignature = proofs.signaturesChecked() != checkedBefore;
             if (rejection == null) {
-                passed.add(new Verified(from, message, costSignature));
+                Message kept = message instanceof Message.Entries block ? screen(from, block, shared) : message;
+                passed.add(new Verified(from, kept, costSignature, shared));
             } else {
                 rejections.count(from.node(), rejection);
                 limiter.refused(from, rejection, costSignature);
@@ -95,7 +119,7 @@ public final class Gate {
         long version = membership.version();
         Shared shared = sharedByPeer.get(node);
         if (shared == null || shared.version != version) {
-            shared = new Shared(version, new boolean[REMEMBERED_SHARDS]);
+            shared = new Shared(node);
             sharedByPeer.put(node, shared);
         }
         return shared;
@@ -110,18 +134,14 @@ public final class Gate {
         if (from == self) {
             return Rejection.NOT_MEMBER;
         }
-        if (message instanceof Message.ForShard bound && !shared.contains(bound.shard())) {
-            if (!membership.hosts(bound.shard(), self)) {
-                return Rejection.MISROUTED;
-            }
-            if (!membership.hosts(bound.shard(), from)) {
-                return Rejection.NOT_MEMBER;
-            }
-            shared.add(bound.shard());
+        Rejection outsider = message instanceof Message.ForShard bound ? shared.check(bound.shard()) : null;
+        if (outsider != null) {
+            return outsider;
         }
         return switch (message) {
             case Message.Ack ack -> ack.synced().term() > ack.term() ? Rejection.FALSE_ACK : null;
             case Message.Append append -> checkAppend(append);
+            case Message.Entries entries -> checkBlock(from, entries);
             case Message.AnnounceTerm show -> checkProof(show.shard(), show.proof());
             case Message.VoteRequest voteRequest -> checkVoteRequest(from, voteRequest);
             case Message.VoteResponse voteResponse -> voteResponse.ballot().shard() != voteResponse.shard()
@@ -140,11 +160,72 @@ public final class Gate {
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
                     : proofs.check(vouched.vouch());
+            // It counts only where its root is that of a block which this node has verified.
+            case Message.BlockAck _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.Pull _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };
+    }
+
+    private @Nullable Rejection checkBlock(int from, Message.Entries entries) {
+        Block block = entries.block();
+        int depth = Integer.SIZE - Integer.numberOfLeadingZeros(block.size() - 1);
+        // Each entry must be able to leave the block as a run that the gate would pass.
+        if (depth + entries.seal().path().size() > Seal.MAX_DEPTH
+                || block.weight() + SealedBatch.OVERHEAD_WEIGHT > SealedBatch.MAX_WEIGHT
+                || entries.skipped().length() > block.size()) {
+            return Rejection.MALFORMED;
+        }
+        Rejection unsealed = proofs.check(entries.seal(), block.root());
+        return unsealed != null || entries.seal().node() == from ? unsealed : Rejection.NOT_LEADER;
+    }
+
+    /** Counts and skips the entries that do not belong here. The others are of other shards, and go on. */
+    private Message.Entries screen(Peer from, Message.Entries entries, Shared shared) {
+        Block block = entries.block();
+        BitSet skipped = entries.skipped();
+        for (int entry = 0; entry < block.size(); entry++) {
+            Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
+            if (rejection != null) {
+                rejections.count(from.node(), rejection);
+                skipped.set(entry);
+            }
+        }
+        return entries;
+    }
+
+    private @Nullable Rejection checkEntry(Block block, int entry, Shared shared) {
+        Rejection outsider = shared.check(block.shard(entry));
+        if (outsider != null) {
+            return outsider;
+        }
+        if (!leavesRoom(block.firstVersion(entry) + block.events(entry) - 1, block.index(entry))) {
+            return Rejection.MALFORMED;
+        }
+        WireReader names = block.names(entry);
+        return membership.belongs(block.shard(entry), block.tenantId(entry), names.string(), names.string())
+                ? null
+                : Rejection.WRONG_SHARD;
+    }
+
+    /** The append that each entry of a verified block stands for. It is as verified as the block. */
+    public static IntFunction<Verified> expand(Verified verified, Message.Entries entries) {
+        Block block = entries.block();
+        MerkleTree[] tree = new MerkleTree[1];
+        return entry -> {
+            tree[0] = tree[0] == null ? new MerkleTree(block.hashes()) : tree[0];
+            SealedBatch batch = new SealedBatch(List.of(block.entry(entry)), tree[0].seal(entry, entries.seal()));
+            return new Verified(verified.from(),
+                    new Message.Append(batch.shard(), batch.first().term(), List.of(batch)),
+                    false, verified::isFromMemberOf);
+        };
+    }
+
+    /** Later leaders count on from a version, so it must leave them room for as long as the log can grow. */
+    private static boolean leavesRoom(long lastVersion, long index) {
+        return (lastVersion - 1) / Limits.APPEND_EVENTS < index;
     }
 
     private @Nullable Rejection checkAppend(Message.Append append) {
@@ -187,9 +268,7 @@ public final class Gate {
             if (entry.shard() != shard) {
                 return Rejection.WRONG_SHARD;
             }
-            // Later leaders count on from a version, so it must leave them room for as long as the log can grow.
-            if (entry.body() instanceof EventBatch eventBatch
-                    && (eventBatch.lastVersion() - 1) / Limits.APPEND_EVENTS >= entry.index()) {
+            if (entry.body() instanceof EventBatch eventBatch && !leavesRoom(eventBatch.lastVersion(), entry.index())) {
                 return Rejection.MALFORMED;
             }
             if (before != null && !(entry.follows(before) && entry.term() == before.term())) {

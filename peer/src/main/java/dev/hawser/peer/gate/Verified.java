@@ -1,14 +1,17 @@
 package dev.hawser.peer.gate;
 
 import dev.hawser.peer.message.Message;
+import java.util.function.IntPredicate;
 
 /** A message that has passed the {@link Gate}, which alone can make one. The consensus core accepts nothing else. */
 public final class Verified {
     private final Peer from;
     private final Message message;
     private final boolean costSignature;
+    private final IntPredicate shared;
 
-    Verified(Peer from, Message message, boolean costSignature) {
+    Verified(Peer from, Message message, boolean costSignature, IntPredicate shared) {
+        this.shared = shared;
         this.from = from;
         this.message = message;
         this.costSignature = costSignature;
@@ -16,6 +19,11 @@ public final class Verified {
 
     public Peer from() {
         return from;
+    }
+
+    /** For a block's ack, whose shards the gate cannot know: whether the directory puts both nodes in this one. */
+    public boolean isFromMemberOf(int shard) {
+        return shared.test(shard);
     }
 
     public Message message() {

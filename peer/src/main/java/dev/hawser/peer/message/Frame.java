@@ -3,10 +3,12 @@ package dev.hawser.peer.message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
+import dev.hawser.peer.message.Message.BlockAck;
 import dev.hawser.peer.message.Message.CheckpointMessage;
 import dev.hawser.peer.message.Message.CosignRequest;
 import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Deltas;
+import dev.hawser.peer.message.Message.Entries;
 import dev.hawser.peer.message.Message.Probe;
 import dev.hawser.peer.message.Message.Pull;
 import dev.hawser.peer.message.Message.RepairRequest;
@@ -20,6 +22,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
@@ -33,6 +36,7 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +108,11 @@ public record Frame(Hash cluster, List<Message> messages) {
             case CheckpointMessage m -> m.checkpoint().write(start(9, m, out));
             case RepairRequest m -> start(10, m, out).number(m.index());
             case RepairResponse m -> m.batch().write(start(11, m, out));
+            case Entries m -> {
+                m.seal().write(out.u8(16).bytes(m.skipped().toByteArray()));
+                m.block().write(out);
+            }
+            case BlockAck m -> m.root().write(out.u8(17)).bytes(m.excluded().toByteArray());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -135,7 +144,21 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));
             case 15 -> new Report(in.u8(), in.bool(), in.bytes());
+            case 16 -> {
+                BitSet skipped = readEntrySet(in);
+                Seal seal = Seal.read(in);
+                yield new Entries(entries.readBlock(in), seal, skipped);
+            }
+            case 17 -> new BlockAck(Hash.read(in), readEntrySet(in));
             default -> null;
         };
+    }
+
+    private static BitSet readEntrySet(WireReader in) {
+        int length = in.smallNumber();
+        WireReader.require(length <= Block.MAX_ENTRIES / Byte.SIZE, "too many entries in a set");
+        byte[] bits = in.raw(length);
+        WireReader.require(length == 0 || bits[length - 1] != 0, "padded set");
+        return BitSet.valueOf(bits);
     }
 }

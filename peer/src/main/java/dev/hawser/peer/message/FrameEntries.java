@@ -2,6 +2,7 @@ package dev.hawser.peer.message;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.WireReader;
@@ -24,11 +25,21 @@ final class FrameEntries implements Function<WireReader, Entry> {
         return new SealedBatch(batch.entries(), lastSeal);
     }
 
+    Block readBlock(WireReader in) {
+        Block block = Block.read(cluster, in);
+        weigh(block.weight());
+        return block;
+    }
+
+    private void weigh(int more) {
+        weight += more;
+        WireReader.require(weight <= Frame.MAX_BYTES, "too many entries or events in one frame");
+    }
+
     @Override
     public Entry apply(WireReader in) {
         Entry entry = Entry.read(cluster, in);
-        weight += entry.body().weight();
-        WireReader.require(weight <= Frame.MAX_BYTES, "too many entries or events in one frame");
+        weigh(entry.body().weight());
         return entry;
     }
 }

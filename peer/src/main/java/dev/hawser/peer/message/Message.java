@@ -1,7 +1,9 @@
 package dev.hawser.peer.message;
 
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
@@ -11,6 +13,7 @@ import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.protocol.quorum.Vouch;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,24 @@ public sealed interface Message {
             return weight;
         }
     }
+
+    /**
+     * A leader's block, with its seal on the root. Each entry stands for an {@link Append} of that entry alone.
+     *
+     * @param skipped the entries that the receiver is to pass over, because it is being sent those shards from the store
+     */
+    record Entries(Block block, Seal seal, BitSet skipped) implements Message {
+        @Override
+        public int entryWeight() {
+            return block.weight();
+        }
+    }
+
+    /**
+     * For each entry of the block that is not excluded, stands for an {@link Ack} of that entry, in its term, by the
+     * sure incarnation that the configuration at that entry seats.
+     */
+    record BlockAck(Hash root, BitSet excluded) implements Message {}
 
     /**
      * A term's proof, shown to anyone behind. From that term's leader, it also asks for an ack.

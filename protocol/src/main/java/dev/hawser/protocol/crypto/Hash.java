@@ -13,6 +13,18 @@ public record Hash(long a, long b, long c, long d) {
         return new Hash(in.i64(), in.i64(), in.i64(), in.i64());
     }
 
+    /** From four words of an array. */
+    public static Hash at(long[] words, int at) {
+        return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    }
+
+    public void copyTo(long[] words, int at) {
+        words[at] = a;
+        words[at + 1] = b;
+        words[at + 2] = c;
+        words[at + 3] = d;
+    }
+
     public static Hash parse(String hex) {
         return WireReader.whole(HexFormat.of().parseHex(hex), Hash::read);
     }

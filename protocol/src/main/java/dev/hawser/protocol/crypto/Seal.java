@@ -12,7 +12,7 @@ import java.util.List;
  * @param turns bit {@code i} is set if {@code path[i]} is the left sibling
  */
 public record Seal(KeyCertificate signer, byte[] signature, int turns, List<Hash> path) {
-    static final int MAX_DEPTH = 24;
+    public static final int MAX_DEPTH = 24;
 
     public int node() {
         return signer.node();

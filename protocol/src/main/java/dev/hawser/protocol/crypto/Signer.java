@@ -1,7 +1,7 @@
 package dev.hawser.protocol.crypto;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A node's key in use, with its enrolment. */
 public record Signer(Hash cluster, KeyCertificate keyCertificate, SigningKey key) {
@@ -11,30 +11,13 @@ public record Signer(Hash cluster, KeyCertificate keyCertificate, SigningKey key
 
     /** Seals any number of statements with one signature. */
     public List<Seal> seal(List<Hash> statements) {
-        List<Hash[]> levels = new ArrayList<>();
-        Hash[] level = statements.toArray(Hash[]::new);
-        while (level.length > 1) {
-            levels.add(level);
-            Hash[] parents = new Hash[(level.length + 1) / 2];
-            for (int i = 0; i < level.length; i += 2) {
-                parents[i / 2] = i + 1 < level.length ? Seal.branch(level[i], level[i + 1]) : level[i];
-            }
-            level = parents;
-        }
-        byte[] signature = key.sign(Seal.signedDigest(cluster, keyCertificate, level[0]));
-        List<Seal> seals = new ArrayList<>(statements.size());
+        long[] leaves = new long[statements.size() * MerkleTree.WORDS];
         for (int leaf = 0; leaf < statements.size(); leaf++) {
-            List<Hash> path = new ArrayList<>(levels.size());
-            int turns = 0;
-            for (int depth = 0; depth < levels.size(); depth++) {
-                int at = leaf >>> depth;
-                if ((at ^ 1) < levels.get(depth).length) {
-                    turns |= (at & 1) << path.size();
-                    path.add(levels.get(depth)[at ^ 1]);
-                }
-            }
-            seals.add(new Seal(keyCertificate, signature, turns, path));
+            statements.get(leaf).copyTo(leaves, leaf * MerkleTree.WORDS);
         }
-        return seals;
+        MerkleTree tree = new MerkleTree(leaves);
+        Seal onRoot = new Seal(keyCertificate, key.sign(Seal.signedDigest(cluster, keyCertificate, tree.root())), 0,
+                List.of());
+        return IntStream.range(0, statements.size()).mapToObj(leaf -> tree.seal(leaf, onRoot)).toList();
     }
 }

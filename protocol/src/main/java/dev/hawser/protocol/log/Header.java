@@ -20,7 +20,11 @@ public record Header(int shard, long term, long index, Hash previous, Hash owner
     }
 
     public Position position(Hash cluster) {
-        return new Position(term, index, Sha256.of(write(cluster.write(Domain.ENTRY.begin()))));
+        return new Position(term, index, hash(cluster));
+    }
+
+    Hash hash(Hash cluster) {
+        return Sha256.of(write(cluster.write(Domain.ENTRY.begin())));
     }
 
     public WireWriter write(WireWriter out) {

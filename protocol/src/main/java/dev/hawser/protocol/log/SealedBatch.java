@@ -15,6 +15,7 @@ public record SealedBatch(List<Entry> entries, Seal seal) {
     public static final int MAX_ENTRIES = 4096;
     /** Above the largest append or order, and small enough that any run fits a frame after a full catch-up batch. */
     public static final int MAX_WEIGHT = 7 << 19;
+    public static final int OVERHEAD_WEIGHT = 400;
 
     public Entry first() {
         return entries.get(0);
@@ -33,7 +34,7 @@ public record SealedBatch(List<Entry> entries, Seal seal) {
     }
 
     public int weight() {
-        int weight = 400;
+        int weight = OVERHEAD_WEIGHT;
         for (Entry entry : entries) {
             weight += entry.body().weight();
         }

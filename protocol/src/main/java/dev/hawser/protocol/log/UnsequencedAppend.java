@@ -89,6 +89,10 @@ public final class UnsequencedAppend {
         out.raw(encoded);
     }
 
+    int encodedBytes() {
+        return encoded.length;
+    }
+
     WireWriter writeNames(WireWriter out) {
         return out.raw(encoded, 0, namesEnd);
     }
@@ -96,6 +100,15 @@ public final class UnsequencedAppend {
     /** A stream's key in the index. It depends on the tenant's secret id, so nobody can aim for a collision. */
     public static Id128 streamKey(Id128 tenantId, String stream) {
         return Id128.of(Sha256.of(tenantId.write(Domain.STREAM_KEY.begin()).string(stream)));
+    }
+
+    /** The same, from the name's encoding. */
+    static Id128 streamKey(Id128 tenantId, byte[] bytes, int from, int to) {
+        return Id128.of(Sha256.of(tenantId.write(Domain.STREAM_KEY.begin()).raw(bytes, from, to - from)));
+    }
+
+    static Id128 eventKey(Id128 streamKey, byte[] bytes, int from, int to) {
+        return Id128.of(Sha256.of(streamKey.write(Domain.EVENT_KEY.begin()).raw(bytes, from, to - from)));
     }
 
     public static Id128 eventKey(Id128 streamKey, String eventId) {
@@ -108,7 +121,7 @@ public final class UnsequencedAppend {
         return eventDigest(salt, out.array(), 0, out.size());
     }
 
-    private static Hash eventDigest(Id128 salt, byte[] bytes, int from, int length) {
+    static Hash eventDigest(Id128 salt, byte[] bytes, int from, int length) {
         return Sha256.of(salt.write(Domain.EVENT.begin()), bytes, from, length);
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ public interface Membership {
     /** The lowest authority epoch that may still sign orders. */
     int authorityFloor();
 
-    /** False if the draft's tenant is known and has another id, or keeps that stream on another shard. */
-    boolean belongs(int shard, UnsequencedAppend unsequenced);
+    /** False if the tenant is known and has another id, or keeps that stream on another shard. */
+    boolean belongs(int shard, Id128 tenantId, String tenant, String stream);
+
+    default boolean belongs(int shard, UnsequencedAppend unsequenced) {
+        return belongs(shard, unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream());
+    }
 }

@@ -2,6 +2,8 @@ package dev.hawser.sim.world;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -86,7 +88,18 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public void append(Block block, int entry, BlockSeal seal) {
+        record(block.batch(entry, seal.onRoot()));
+        store.append(block, entry, seal);
+    }
+
+    @Override
     public void append(SealedBatch batch) {
+        record(batch);
+        store.append(batch);
+    }
+
+    private void record(SealedBatch batch) {
         world.tell(watcher -> watcher.storing(boot, batch));
         Shadow shadow = shadow(batch.shard());
         int kept = (int) batch.first().index() - 1;
@@ -105,7 +118,6 @@ public final class WatchedStore implements Store {
             facts.forEach(fact -> fact.syncedBy.set(boot.node()));
             shadow.synced = shadow.cuts == cuts ? kept + facts.size() : shadow.synced;
         });
-        store.append(batch);
     }
 
     @Override

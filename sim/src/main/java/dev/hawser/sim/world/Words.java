@@ -16,6 +16,7 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Short descriptions, for traces and violations. */
 public final class Words {
@@ -62,6 +63,10 @@ public final class Words {
             case Message.Ack m -> "term " + m.term() + " " + of(m.synced()) + " " + of(m.incarnation())
                     + (m.resendAfter() < 0 ? "" : " resend after " + m.resendAfter())
                     + (m.wantsProof() ? " wants proof" : "") + (m.echo() == 0 ? "" : " echo");
+            case Message.Entries m -> m.block().root().toString().substring(0, 4) + " skips " + m.skipped() + " of "
+                    + IntStream.range(0, m.block().size())
+                            .mapToObj(i -> "s" + m.block().shard(i) + " " + of(m.block().entry(i).position())).toList();
+            case Message.BlockAck m -> m.root().toString().substring(0, 4) + " excludes " + m.excluded();
             case Message.AnnounceTerm m -> of(m.proof().ballot()) + " sent " + m.sent();
             case Message.VoteRequest m -> of(m.ballot());
             case Message.VoteResponse m -> of(m.ballot()) + " " + of(m.vote().incarnation());

@@ -2,6 +2,8 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -91,6 +93,11 @@ public final class LogStore implements Store {
     @Override
     public void append(SealedBatch batch) {
         writeQueue.write(batch.shard(), batch.weight(), () -> recordWriter.append(batch));
+    }
+
+    @Override
+    public void append(Block block, int entry, BlockSeal seal) {
+        append(block.batch(entry, seal.onRoot()));
     }
 
     @Override
