@@ -20,7 +20,7 @@ The work has moved and has not shrunk: the writer now spends 2.5 µs an entry on
 - **Give out addresses on the loop and copy later.** That needs each record's size before its encoding, which is the
   encoding's rule written twice. Not built.
 - **Queue whole operations**, and let the log's writer apply them just before it writes. The writer is woken for each
-  flush anyway, so a one-core node pays for no new hand-off. This is `WriteQueue`.
+  flush anyway, so a one-core node pays for no new hand-off. This is `Intake`.
 
 A lookup must still see every write. If it drained the queue, some lookup would do so in nearly every turn, and the work
 would be back on the loop. But a commit writes nothing, so it may overtake other shards' changes: a lookup applies only its

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that one node keeps: all its shards in one shared log, and indexes derived from it.
  *
- * <p>The event loop is the only writer, and a write only joins a queue. Writes become durable in order: after a
+ * <p>The event loop is the only writer, and a write only copies to memory. Writes become durable in order: after a
  * crash the store holds some prefix of them, which includes all that {@link #synced()} covered. Lookups and reads are
  * safe from any thread, see writes at once, and never return bytes that fail their check. A lookup that
  * meets index damage that cannot be mended throws {@link DamagedException} with index 0 and the store fails; opening it again rebuilds the index.

@@ -2,6 +2,9 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * What is kept of a {@link Block} so that any of its entries can leave it with a seal of its own.
@@ -12,5 +15,21 @@ public record BlockSeal(long[] leaves, Seal onRoot) {
     /** It hashes the whole tree. For many entries of one block, keep a {@link MerkleTree}. */
     public Seal on(int entry) {
         return new MerkleTree(leaves).seal(entry, onRoot);
+    }
+
+    public void write(WireWriter out) {
+        out.number(leaves.length / MerkleTree.WORDS);
+        for (long word : leaves) {
+            out.i64(word);
+        }
+        onRoot.write(out);
+    }
+
+    public static BlockSeal read(WireReader in) {
+        int count = in.smallNumber();
+        WireReader.require(count >= 1 && count <= Block.MAX_ENTRIES, "bad number of entries in a block");
+        long[] leaves = new long[count * MerkleTree.WORDS];
+        Arrays.setAll(leaves, word -> in.i64());
+        return new BlockSeal(leaves, Seal.read(in));
     }
 }

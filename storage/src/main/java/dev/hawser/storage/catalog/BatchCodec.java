@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.log.LogRecord;
@@ -13,11 +14,23 @@ import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A run as the body of a log record: its entries, and then its seal with the parts that a flush shares last. */
+/**
+ * A run as the body of a log record: its entries, and then its seal with the parts that a flush shares last. An entry
+ * from a block has, in place of a seal, its leaf and the address of the block's.
+ */
 public final class BatchCodec {
-    /** {@code offsets} says where each entry starts, and then where the seal does. */
-    public record Decoded(SealedBatch batch, int[] offsets) {}
+    private static final int REFERENCE_BYTES = Long.BYTES;
+    private static final int LEAF_BITS = Integer.numberOfTrailingZeros(Block.MAX_ENTRIES);
+
+    /**
+     * A record's content.
+     *
+     * @param offsets where each entry starts, and then where the seal does
+     * @param seal null if the record refers to its block's
+     */
+    public record Decoded(List<Entry> entries, int[] offsets, @Nullable Seal seal) {}
 
     private BatchCodec() {}
 
@@ -30,9 +43,35 @@ public final class BatchCodec {
             entries.get(i).write(out);
             offsets[i + 1] = out.size();
         }
-        Seal seal = batch.seal();
-        seal.signer().write(out.number(seal.turns()).list(seal.path(), Hash::write).raw(seal.signature()));
+        writeSeal(batch.seal(), out);
         return offsets;
+    }
+
+    /** Begins a record of one entry in {@code out}, and returns where the entry starts. A seal or reference must follow. */
+    public static int begin(Block block, int entry, WireWriter out) {
+        int offset = LogRecord.begin(out).number(1).size();
+        out.raw(block.bytes(), block.start(entry), block.end(entry) - block.start(entry));
+        return offset;
+    }
+
+    public static void writeSeal(Seal seal, WireWriter out) {
+        seal.signer().write(out.number(seal.turns()).list(seal.path(), Hash::write).raw(seal.signature()));
+    }
+
+    public static void writeReference(long sealAddress, int leaf, WireWriter out) {
+        out.i64(sealAddress << LEAF_BITS | leaf);
+    }
+
+    public static long sealAddress(LogRecord record) {
+        return reference(record) >>> LEAF_BITS;
+    }
+
+    public static int leaf(LogRecord record) {
+        return (int) reference(record) & (Block.MAX_ENTRIES - 1);
+    }
+
+    private static long reference(LogRecord record) {
+        return record.bytes().getLong(record.length() - REFERENCE_BYTES);
     }
 
     public static Decoded decode(Hash cluster, LogRecord record) {
@@ -46,11 +85,13 @@ public final class BatchCodec {
             entries.add(Entry.read(cluster, in));
             offsets[i + 1] = LogRecord.HEADER_BYTES + body.position();
         }
+        if (record.kind() == LogRecord.Kind.ENTRY) {
+            return new Decoded(entries, offsets, null);
+        }
         int turns = in.smallNumber();
         List<Hash> path = in.list(Integer.SIZE, Hash::read);
         byte[] signature = in.raw(SigningKey.SIGNATURE_BYTES);
-        return new Decoded(new SealedBatch(entries, new Seal(KeyCertificate.read(in), signature, turns, path)),
-                offsets);
+        return new Decoded(entries, offsets, new Seal(KeyCertificate.read(in), signature, turns, path));
     }
 
     /** Reads only the start of the first entry, and hashes nothing. */

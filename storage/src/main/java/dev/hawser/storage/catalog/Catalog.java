@@ -118,7 +118,7 @@ public final class Catalog {
     public void add(StoredReplica replica, BatchSummary batch, long end) {
         int firstSample = garbageEstimator.count();
         replica.add(new StoredReplica.Pending(batch, firstSample, garbageEstimator.claim(end, replica.incarnation)),
-                garbageEstimator::replaced);
+                garbageEstimator);
     }
 
     public void lostData() {

@@ -2,6 +2,7 @@ package dev.hawser.storage.catalog;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.storage.index.BatchSummary;
@@ -10,11 +11,7 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
@@ -56,8 +53,11 @@ public final class StoredReplica {
 
     public final int shard;
     public final int incarnation;
-    private final NavigableMap<Long, Pending> tail = new TreeMap<>();
-    private Position committed;
+    private final BatchQueue tail = new BatchQueue();
+    /** Numbers and not a position, since the collector charges for each new object that an old one points to. */
+    private long committedIndex;
+    private long committedTerm;
+    private final long[] committedHash = new long[MerkleTree.WORDS];
     private long committedAt;
     private long controlAt;
     private long hardStateAt;
@@ -69,12 +69,12 @@ public final class StoredReplica {
     StoredReplica(Image image) {
         shard = image.shard;
         incarnation = image.incarnation;
-        committed = image.committed;
+        setCommitted(image.committed);
         committedAt = image.committedAt;
         controlAt = image.controlAt;
         hardStateAt = image.hardStateAt;
         lostData = image.lostData;
-        image.tail.forEach(pending -> tail.put(pending.batch.firstIndex(), pending));
+        image.tail.forEach(tail::add);
     }
 
     static StoredReplica empty(Hash cluster, int shard, int incarnation) {
@@ -84,12 +84,22 @@ public final class StoredReplica {
     }
 
     public Image image() {
-        return new Image(shard, incarnation, committed, committedAt, controlAt, hardStateAt, lostData,
-                tail.isEmpty() ? List.of() : List.copyOf(tail.values()));
+        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, tail.toList());
     }
 
     public synchronized Position committed() {
-        return committed;
+        return new Position(committedTerm, committedIndex, Hash.at(committedHash, 0));
+    }
+
+    /** For the recorder. */
+    public long committedIndex() {
+        return committedIndex;
+    }
+
+    private void setCommitted(Position position) {
+        committedIndex = position.index();
+        committedTerm = position.term();
+        position.hash().copyTo(committedHash, 0);
     }
 
     public void savedHardState(long address) {
@@ -104,31 +114,34 @@ public final class StoredReplica {
     /** The commit, or the end of an uncommitted run, if one of them is at this index. */
     @Nullable
     public Position runEnd(long index) {
-        if (index == committed.index()) {
-            return committed;
+        if (index == committedIndex) {
+            return committed();
         }
-        Map.Entry<Long, Pending> holder = tail.floorEntry(index);
-        BatchSummary batch = holder == null ? null : holder.getValue().batch;
+        BatchSummary batch = tail.holding(index);
         return batch != null && batch.lastIndex() == index ? batch.location(index).position() : null;
     }
 
     public boolean canTake(Entry first) {
-        Position before = runEnd(first.index() - 1);
-        return before != null && first.follows(before);
+        return canTake(first.index(), first.term(), first.header().previous());
     }
 
-    /** Adds a run in place of those from its first index on, which go to {@code replaced}. */
-    synchronized void add(Pending pending, Consumer<Pending> replaced) {
-        while (!tail.isEmpty() && tail.lastKey() >= pending.batch.firstIndex()) {
-            replaced.accept(tail.pollLastEntry().getValue());
+    public boolean canTake(long index, long term, Hash previous) {
+        Position before = runEnd(index - 1);
+        return before != null && term >= before.term() && previous.equals(before.hash());
+    }
+
+    /** Adds a run in place of those from its first index on, which the census is told of. */
+    synchronized void add(Pending pending, GarbageEstimator garbageEstimator) {
+        while (!tail.isEmpty() && tail.last().batch.firstIndex() >= pending.batch.firstIndex()) {
+            garbageEstimator.replaced(tail.removeLast());
         }
-        tail.put(pending.batch.firstIndex(), pending);
+        tail.add(pending);
     }
 
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
     public void commit(long index, BiConsumer<StoredReplica, BatchSummary> indexer) {
         while (!tail.isEmpty()) {
-            BatchSummary batch = tail.firstEntry().getValue().batch;
+            BatchSummary batch = tail.first().batch;
             if (batch.lastIndex() > index) {
                 return;
             }
@@ -139,8 +152,8 @@ public final class StoredReplica {
 
     private synchronized void commitFirst(BatchSummary batch) {
         Location last = batch.location(batch.lastIndex());
-        tail.pollFirstEntry();
-        committed = last.position();
+        tail.removeFirst();
+        setCommitted(last.position());
         committedAt = last.address();
         if (batch.isControl()) {
             controlAt = committedAt;
@@ -150,16 +163,15 @@ public final class StoredReplica {
     @Nullable
     public Location locate(long index, Index committedEntries) {
         synchronized (this) {
-            if (index > committed.index()) {
-                Map.Entry<Long, Pending> holder = tail.floorEntry(index);
-                BatchSummary batch = holder == null ? null : holder.getValue().batch;
-                return batch == null || index > batch.lastIndex() ? null : batch.location(index);
+            if (index > committedIndex) {
+                BatchSummary batch = tail.holding(index);
+                return batch == null ? null : batch.location(index);
             }
         }
         return index < 1 ? null : committedEntries.locate(incarnation, index);
     }
 
     public synchronized long lastIndex() {
-        return tail.isEmpty() ? committed.index() : tail.lastEntry().getValue().batch.lastIndex();
+        return tail.isEmpty() ? committedIndex : tail.last().batch.lastIndex();
     }
 }

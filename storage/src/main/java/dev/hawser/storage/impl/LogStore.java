@@ -13,7 +13,6 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.Catalog;
-import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.index.Index;
@@ -23,7 +22,6 @@ import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.storage.write.RecordWriter;
-import dev.hawser.storage.write.WriteQueue;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -39,22 +37,24 @@ public final class LogStore implements Store {
     private final Background background;
     private final StoreReader reader;
     private final RecordWriter recordWriter;
-    private final WriteQueue writeQueue;
+    private final Runnable onProgress;
+    private volatile long synced;
     private @Nullable Map<Integer, SavedReplica> recovered;
     private boolean closed;
 
     private LogStore(Disk disk, LogFiles files, StoreSettings settings, StoreHost host) throws IOException {
         this.disk = disk;
+        onProgress = host.onProgress();
         state = new DiskState(disk, settings.reserveBytes(), host.onProgress());
         Recovery recovery = Recovery.run(disk, files, state, settings);
         catalog = recovery.catalog();
         index = recovery.indexer().index;
         recovered = recovery.replicas();
-        log = new Log(files, recovery.end(), settings, state, host.writer(), this::beforeWrite, this::onSynced);
-        writeQueue = new WriteQueue(log, state, settings, host.onProgress());
+        log = new Log(files, recovery.end(), settings, state, host.writer(), this::onSynced);
         background = new Background(disk, files, log, recovery, state, settings, host);
         reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged);
         recordWriter = new RecordWriter(log, files.patches(), recovery, background, settings);
+        synced = log.synced();
         recordWriter.open(recovery);
     }
 
@@ -74,12 +74,11 @@ public final class LogStore implements Store {
         }
     }
 
-    private void beforeWrite() {
-        writeQueue.gather();
-    }
-
     private void onSynced() {
-        writeQueue.reportSynced();
+        if (!state.hasFailed()) {
+            synced = log.synced();
+            onProgress.run();
+        }
         background.onSynced();
     }
 
@@ -92,32 +91,31 @@ public final class LogStore implements Store {
 
     @Override
     public void append(SealedBatch batch) {
-        writeQueue.write(batch.shard(), batch.weight(), () -> recordWriter.append(batch));
+        recordWriter.append(batch);
     }
 
     @Override
     public void append(Block block, int entry, BlockSeal seal) {
-        append(block.batch(entry, seal.onRoot()));
+        recordWriter.append(block, entry, seal);
     }
 
     @Override
     public void save(int shard, HardState hardState) {
-        writeQueue.write(shard, 1, () -> recordWriter.save(shard, hardState));
+        recordWriter.save(shard, hardState);
     }
 
     @Override
     public void commit(int shard, long index) {
-        writeQueue.commit(shard, () -> recordWriter.commit(shard, index));
+        recordWriter.commit(shard, index);
     }
 
     @Override
     public void drop(int shard) {
-        writeQueue.writeNow(() -> recordWriter.drop(shard));
+        recordWriter.drop(shard);
     }
 
     @Override
     public boolean repair(SealedBatch batch) {
-        writeQueue.settle(batch.shard());
         Log.Place place = reader.placeOf(batch);
         if (place != null) {
             recordWriter.patch(place, batch);
@@ -127,19 +125,19 @@ public final class LogStore implements Store {
 
     @Override
     public void addDirectoryRecord(byte[] directoryRecord) {
-        writeQueue.writeNow(() -> recordWriter.addDirectoryRecord(directoryRecord));
+        recordWriter.addDirectoryRecord(directoryRecord);
     }
 
     @Override
     public long flush() {
-        return writeQueue.flush();
+        return log.flush();
     }
 
     @Override
     public void tick() {
         if (!state.hasFailed()) {
-            writeQueue.write(WriteQueue.NO_SHARD, 0, recordWriter::tick);
-            writeQueue.flush();
+            recordWriter.tick();
+            log.flush();
         }
     }
 
@@ -150,15 +148,14 @@ public final class LogStore implements Store {
 
     @Override
     public long synced() {
-        return writeQueue.synced();
+        return synced;
     }
 
     /** Counts memtables that are overdue too, so that an index that falls behind slows the writes. */
     @Override
     public long backlogBytes() {
-        long waiting = writeQueue.waitingBytes();
-        long synced = log.synced();
-        return waiting + log.tail() - synced + index.overdueBytes();
+        long durable = log.synced();
+        return log.tail() - durable + index.overdueBytes();
     }
 
     @Override
@@ -183,46 +180,32 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable Slot slot(int shard, long index) {
-        settle(shard, index);
         Location location = reader.locate(shard, index);
         return location == null ? null : new Slot(location.position(), location.owner());
     }
 
-    private void settle(int shard, long index) {
-        writeQueue.settleCommits(shard);
-        StoredReplica replica = catalog.replica(shard);
-        if (replica == null || index > replica.committed().index()) {
-            writeQueue.settle(shard);
-        }
-    }
-
     @Override
     public Head head(int shard, Id128 streamKey) {
-        writeQueue.settleCommits(shard);
         return reader.head(shard, streamKey);
     }
 
     @Override
     public long findVersion(int shard, Id128 streamKey, long version) {
-        writeQueue.settleCommits(shard);
         return reader.findVersion(shard, streamKey, version);
     }
 
     @Override
     public long findEvent(int shard, Id128 eventKey) {
-        writeQueue.settleCommits(shard);
         return reader.findEvent(shard, eventKey);
     }
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
-        settle(shard, index);
         return reader.entry(shard, index);
     }
 
     @Override
     public @Nullable SealedBatch run(int shard, long index) {
-        settle(shard, index);
         return reader.run(shard, index);
     }
 
@@ -244,8 +227,7 @@ public final class LogStore implements Store {
         }
         closed = true;
         background.stop();
-        writeQueue.writeNow(recordWriter::logCommits);
-        writeQueue.flush();
+        recordWriter.logCommits();
         try (disk) {
             log.close();
             background.close();

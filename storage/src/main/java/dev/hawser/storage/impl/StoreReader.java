@@ -5,7 +5,6 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
-import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.Index;
@@ -14,6 +13,7 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
+import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -26,12 +26,14 @@ final class StoreReader {
     private final Catalog catalog;
     private final Index index;
     private final LogReader log;
+    private final BatchReader batches;
     private final Consumer<IndexDamagedException> onIndexDamaged;
 
     StoreReader(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged) {
         this.catalog = catalog;
         this.index = index;
         this.log = log;
+        batches = new BatchReader(catalog.cluster, log);
         this.onIndexDamaged = onIndexDamaged;
     }
 
@@ -86,14 +88,11 @@ final class StoreReader {
     @Nullable
     SealedBatch run(int shard, long number) {
         return this.<SealedBatch>read(shard, number, location -> {
-            LogRecord record = log.record(location.address());
-            if (record == null || record.kind() != LogRecord.Kind.RUN) {
-                return null;
-            }
-            SealedBatch batch = BatchCodec.decode(catalog.cluster, record).batch();
-            return batch.entries().stream().anyMatch(entry -> entry.position().equals(location.position()))
-                    ? batch
-                    : null;
+            SealedBatch batch = batches.at(location.address());
+            return batch != null
+                    && batch.entries().stream().anyMatch(entry -> entry.position().equals(location.position()))
+                            ? batch
+                            : null;
         });
     }
 

@@ -2,9 +2,10 @@ package dev.hawser.storage.index;
 
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -24,8 +25,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
     static final int ENTRY_WORDS = EVENTS_AT + 1;
 
     /** {@code offsets} says where each entry starts in the record. */
-    public static BatchSummary of(SealedBatch batch, Log.Place record, int[] offsets) {
-        List<Entry> entries = batch.entries();
+    public static BatchSummary of(List<Entry> entries, Log.Place record, int[] offsets) {
         int events = 0;
         for (Entry entry : entries) {
             events += entry.body() instanceof EventBatch eventBatch ? eventBatch.unsequenced().eventKeys().size() : 0;
@@ -48,7 +48,21 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
                 }
             }
         }
-        return new BatchSummary(batch.first().index(), entries.size(), words);
+        return new BatchSummary(entries.getFirst().index(), entries.size(), words);
+    }
+
+    /** Of one entry of a block, which starts at {@code offset} in its record. */
+    public static BatchSummary of(Block block, int entry, Log.Place record, int offset) {
+        long[] words = new long[ENTRY_WORDS + 2 * block.events(entry)];
+        new Location(new Position(block.term(entry), block.index(entry), block.hash(entry)),
+                block.tenantId(entry).high(), record.address(), offset, record.bytes() - offset).write(words, 0);
+        Id128 stream = block.streamKey(entry);
+        words[STREAM_AT] = stream.high();
+        words[STREAM_AT + 1] = stream.low();
+        words[VERSION_AT] = block.firstVersion(entry);
+        words[EVENTS_AT] = block.events(entry);
+        block.copyEventKeys(entry, words, ENTRY_WORDS);
+        return new BatchSummary(block.index(entry), 1, words);
     }
 
     public long lastIndex() {

@@ -20,23 +20,18 @@ public final class Log {
     private final GroupQueue queue;
     private final SegmentWriter segments;
     private final SerialTask task;
-    private final Runnable beforeWrite;
     private final Runnable onSynced;
     private volatile boolean choresAreDue = true;
     // Only the writer's steps use these.
     private @Nullable Group written;
     private boolean waitingForSpace;
 
-    /**
-     * @param start what {@link LogScan} returned
-     * @param beforeWrite run by the writer before it looks for a group; it may append and flush
-     */
+    /** {@code start} is what {@link LogScan} returned. */
     public Log(LogFiles files, long start, StoreSettings settings, DiskState state, Executor writer,
-            Runnable beforeWrite, Runnable onSynced)
+            Runnable onSynced)
             throws IOException {
         this.files = files;
         this.state = state;
-        this.beforeWrite = beforeWrite;
         this.onSynced = onSynced;
         buffer = new TailBuffer(files.disk, settings.chunkBytes(), settings.cacheBytes(), start);
         reader = new LogReader(files, buffer);
@@ -52,8 +47,9 @@ public final class Log {
     }
 
     /** Adds a run's record, whose seal at the end may be stored as a {@link SharedEnd}. */
-    public Place appendBatch(WireWriter record, int sealBytes, int shard, int incarnation, long committed) {
-        return queue.append(record, sealBytes, LogRecord.Kind.RUN, shard, incarnation, committed);
+    public Place appendEntries(WireWriter record, int sealBytes, LogRecord.Kind kind, int shard, int incarnation,
+            long committed) {
+        return queue.append(record, sealBytes, kind, shard, incarnation, committed);
     }
 
     /** Ends the open group, and returns an address from which a scan can start. */
@@ -68,11 +64,6 @@ public final class Log {
             task.wake();
         }
         return ticket;
-    }
-
-    /** Has the writer take a step. */
-    public void wake() {
-        task.wake();
     }
 
     /** Does the writer's work on this thread, before the first flush or after the last. */
@@ -104,9 +95,6 @@ public final class Log {
             return false;
         }
         Group unsynced = written;
-        if (unsynced == null) {
-            beforeWrite.run();
-        }
         try {
             if (unsynced != null) {
                 sync(unsynced);

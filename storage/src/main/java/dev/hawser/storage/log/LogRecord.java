@@ -27,10 +27,18 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         /** A shard's commit, and that entry's hash. */
         COMMIT, DROP, NOTE,
         /** The holes found at a start. Every promise before it is blank. */
-        LOSS;
+        LOSS,
+        /** A block's leaves and its seal on their root. */
+        BLOCK_SEAL,
+        /** A run of one entry, which refers to an earlier {@link #BLOCK_SEAL} for its seal. */
+        ENTRY;
+
+        public boolean holdsEntries() {
+            return this == RUN || this == ENTRY;
+        }
 
         public boolean diesWithReplica() {
-            return this == RUN || this == PROMISE || this == COMMIT;
+            return holdsEntries() || this == PROMISE || this == COMMIT;
         }
     }
 

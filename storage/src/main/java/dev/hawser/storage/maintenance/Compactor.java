@@ -173,7 +173,7 @@ public final class Compactor {
             if (replica == null || replica.incarnation != record.incarnation()) {
                 return !record.kind().diesWithReplica();
             }
-            if (record.kind() != LogRecord.Kind.RUN) {
+            if (!record.kind().holdsEntries()) {
                 return true;
             }
             Location location = replica.locate(BatchCodec.firstIndex(record), indexer.index);

@@ -16,8 +16,11 @@ import dev.hawser.storage.log.Segment;
 import dev.hawser.storage.log.SegmentReader;
 import dev.hawser.storage.recovery.Holes;
 import dev.hawser.storage.recovery.Recovery;
+import dev.hawser.storage.recovery.SealedRecords;
 import java.io.IOException;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Scrubber {
     private final StoreSettings settings;
     private final ReadWindow window;
     private final Queue<DamagedException> reports = new ArrayBlockingQueue<>(MOST_REPORTS);
+    private final NavigableMap<Long, Long> holesOfPass = new TreeMap<>();
     private long position;
     private long allowedBytes;
     private int restingTicks;
@@ -67,6 +71,7 @@ public final class Scrubber {
         long synced = log.synced();
         if (position >= synced) {
             position = 0;
+            holesOfPass.clear();
             allowedBytes = 0;
             restingTicks = settings.scrubRestTicks();
             return false;
@@ -77,10 +82,10 @@ public final class Scrubber {
             return true;
         }
         Findings findings = new Findings();
+        LogVisitor sealed = new SealedRecords(holesOfPass, findings);
         SegmentReader reader = SegmentReader.open(files, segment, position, synced, window);
         for (boolean more = true; more && findings.bytes < pieceBytes();) {
-            more = reader.advance(findings)
-                    && (segment.compactions() > 0 || reader.position() - position < pieceBytes());
+            more = reader.advance(sealed) && (segment.compactions() > 0 || reader.position() - position < pieceBytes());
         }
         allowedBytes -= pieceBytes();
         position = reader.position();

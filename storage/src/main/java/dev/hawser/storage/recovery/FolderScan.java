@@ -132,7 +132,7 @@ public final class FolderScan {
         Replay replay = new Replay(outline, (_, _) -> {});
         Holes all = new Holes();
         scan(record -> {
-            if (record.kind() == LogRecord.Kind.RUN) {
+            if (record.kind().holdsEntries()) {
                 outline.adopt(record.shard(), record.incarnation());
             } else {
                 replay.record(record);
@@ -150,7 +150,7 @@ public final class FolderScan {
     }
 
     private void scan(Consumer<LogRecord> onRecord, BiConsumer<Long, Long> onHole) throws IOException {
-        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new LogVisitor() {
+        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new SealedRecords(new LogVisitor() {
             @Override
             public void record(LogRecord record) {
                 onRecord.accept(record);
@@ -160,7 +160,7 @@ public final class FolderScan {
             public void hole(long from, long to) {
                 onHole.accept(from, to);
             }
-        });
+        }));
     }
 
     private Catalog emptyCatalog() {

@@ -7,7 +7,6 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.StoreSettings;
-import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.Manifest;
@@ -69,6 +68,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         private final Manifest from;
         private final Catalog catalog;
         private final LogReader reader;
+        private final BatchReader batches;
         private boolean filledMemtable;
 
         Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Manifest from) {
@@ -79,6 +79,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             this.from = from;
             catalog = new Catalog(files.identity().cluster(), from.catalog());
             reader = new LogReader(files);
+            batches = new BatchReader(catalog.cluster, reader);
         }
 
         Recovery run(long knownDurable) throws IOException {
@@ -87,7 +88,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             long end;
             try {
                 end = LogScan.run(files, from.catalog().address(), knownDurable,
-                        new ReadWindow(disk, settings.groupBytes()), replay);
+                        new ReadWindow(disk, settings.groupBytes()), new SealedRecords(replay));
             } catch (UncheckedIOException e) {
                 throw new IOException(e.getMessage(), e);
             }
@@ -160,7 +161,11 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         }
 
         private SealedBatch runAt(StoredReplica.Image replica, long address) {
-            return BatchCodec.decode(catalog.cluster, recordAt(replica, address)).batch();
+            SealedBatch batch = batches.at(address);
+            if (batch == null) {
+                throw new DamagedException(replica.shard(), replica.committed().index());
+            }
+            return batch;
         }
 
         private LogRecord recordAt(StoredReplica.Image replica, long address) {

@@ -28,7 +28,10 @@ final class Replay implements LogVisitor {
     @Override
     public void record(LogRecord record) {
         switch (record.kind()) {
-            case RUN -> run(record, BatchCodec.decode(catalog.cluster, record));
+            case BLOCK_SEAL -> {
+                // Its entries follow, and refer to it.
+            }
+            case RUN, ENTRY -> run(record, BatchCodec.decode(catalog.cluster, record));
             case PROMISE -> replica(record).savedHardState(record.address());
             case COMMIT -> commit(record);
             case DROP -> catalog.drop(replica(record).shard);
@@ -43,11 +46,13 @@ final class Replay implements LogVisitor {
     void run(LogRecord record, BatchCodec.Decoded decoded) {
         StoredReplica replica = replica(record);
         long end = record.address() + record.storedBytes();
-        if (replica.canTake(decoded.batch().first())) {
+        if (replica.canTake(decoded.entries().getFirst())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
-            catalog.add(replica, BatchSummary.of(decoded.batch(), new Log.Place(record.address(), record.storedBytes()),
-                    decoded.offsets()), end);
+            catalog.add(replica,
+                    BatchSummary.of(decoded.entries(), new Log.Place(record.address(), record.storedBytes()),
+                            decoded.offsets()),
+                    end);
         } else {
             catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);
         }

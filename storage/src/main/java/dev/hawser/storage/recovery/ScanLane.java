@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the records of some of a folder's shards for a {@link FolderScan}, and visits their runs as they commit. */
 final class ScanLane {
@@ -25,7 +26,7 @@ final class ScanLane {
     record Failure(long address, RuntimeException problem) {}
 
     private final Catalog catalog;
-    private final LogReader reader;
+    private final BatchReader batches;
     private final long mostHeldBytes;
     private final Map<Long, Gap> gaps;
     private final FolderScan.Visitor visitor;
@@ -40,7 +41,7 @@ final class ScanLane {
     /** {@code gaps} is shared by all lanes, and gets each shard's first gap under the address of the run after it. */
     ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, FolderScan.Visitor visitor) {
         this.catalog = catalog;
-        this.reader = reader;
+        batches = new BatchReader(catalog.cluster, reader);
         this.mostHeldBytes = mostHeldBytes;
         this.gaps = gaps;
         this.visitor = visitor;
@@ -59,7 +60,7 @@ final class ScanLane {
     void replay(List<LogRecord> records) {
         for (LogRecord record : records) {
             address = record.address();
-            if (record.kind() == LogRecord.Kind.RUN) {
+            if (record.kind().holdsEntries()) {
                 replayBatch(record);
             } else {
                 replay.record(record);
@@ -69,7 +70,7 @@ final class ScanLane {
 
     private void replayBatch(LogRecord record) {
         BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
-        SealedBatch batch = decoded.batch();
+        SealedBatch batch = intact(batches.of(record, decoded));
         long next = ends.getOrDefault(record.shard(), 0L) + 1;
         if (batch.first().index() <= next) {
             ends.put(record.shard(), batch.last().index());
@@ -100,10 +101,13 @@ final class ScanLane {
             heldBytes -= batch.weight();
             return batch;
         }
-        LogRecord record = reader.record(batchAt);
-        if (record == null) {
+        return intact(batches.at(batchAt));
+    }
+
+    private static SealedBatch intact(@Nullable SealedBatch batch) {
+        if (batch == null) {
             throw new UncheckedIOException(new IOException("the folder changed while it was being read"));
         }
-        return BatchCodec.decode(catalog.cluster, record).batch();
+        return batch;
     }
 }

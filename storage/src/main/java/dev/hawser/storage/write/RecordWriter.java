@@ -2,6 +2,8 @@ package dev.hawser.storage.write;
 
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.StoreSettings;
@@ -20,9 +22,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns writes into log records, and keeps the catalog and the memtable in step. {@link WriteQueue} calls it, in turn.
- */
+/** Turns writes into log records, and keeps the catalog and the memtable in step. For the event loop. */
 public final class RecordWriter {
     private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
 
@@ -35,6 +35,9 @@ public final class RecordWriter {
     private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
+    /** The block whose seal was stored last, and where. */
+    private long @Nullable [] sealedLeaves;
+    private long sealAddress;
 
     public RecordWriter(Log log, Patches patches, Recovery recovered, Background background, StoreSettings settings) {
         this.log = log;
@@ -59,16 +62,51 @@ public final class RecordWriter {
     }
 
     public void append(SealedBatch batch) {
+        StoredReplica replica = replicaToExtend(batch.shard());
+        Invariant.check(replica.canTake(batch.first()), "a run follows the commit or an uncommitted run");
+        int[] offsets = BatchCodec.encode(batch, scratch);
+        Log.Place place = appendEntries(LogRecord.Kind.RUN, replica, scratch.size() - offsets[batch.entries().size()]);
+        catalog.add(replica, BatchSummary.of(batch.entries(), place, offsets), place.address() + place.bytes());
+    }
+
+    public void append(Block block, int entry, BlockSeal seal) {
+        StoredReplica replica = replicaToExtend(block.shard(entry));
+        Invariant.check(replica.canTake(block.index(entry), block.term(entry), block.previous(entry)),
+                "an entry follows the commit or an uncommitted run");
+        Log.Place place;
+        int offset;
+        if (block.size() == 1) {
+            offset = BatchCodec.begin(block, entry, scratch);
+            int sealAt = scratch.size();
+            BatchCodec.writeSeal(seal.onRoot(), scratch);
+            place = appendEntries(LogRecord.Kind.RUN, replica, scratch.size() - sealAt);
+        } else {
+            storeOnce(seal);
+            offset = BatchCodec.begin(block, entry, scratch);
+            BatchCodec.writeReference(sealAddress, entry, scratch);
+            place = appendEntries(LogRecord.Kind.ENTRY, replica, 0);
+        }
+        catalog.add(replica, BatchSummary.of(block, entry, place, offset), place.address() + place.bytes());
+    }
+
+    private void storeOnce(BlockSeal seal) {
+        if (seal.leaves() != sealedLeaves) {
+            sealedLeaves = seal.leaves();
+            seal.write(begin());
+            sealAddress = log.append(scratch, LogRecord.Kind.BLOCK_SEAL, 0, 0, 0);
+        }
+    }
+
+    private StoredReplica replicaToExtend(int shard) {
         if (log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);
         }
-        StoredReplica replica = catalog.findOrCreate(batch.shard());
-        Invariant.check(replica.canTake(batch.first()), "a run follows the commit or an uncommitted run");
-        int[] offsets = BatchCodec.encode(batch, scratch);
-        replica.loggedCommit = replica.committed().index();
-        Log.Place place = log.appendBatch(scratch, scratch.size() - offsets[batch.entries().size()], replica.shard,
-                replica.incarnation, replica.loggedCommit);
-        catalog.add(replica, BatchSummary.of(batch, place, offsets), place.address() + place.bytes());
+        return catalog.findOrCreate(shard);
+    }
+
+    private Log.Place appendEntries(LogRecord.Kind kind, StoredReplica replica, int sealBytes) {
+        replica.loggedCommit = replica.committedIndex();
+        return log.appendEntries(scratch, sealBytes, kind, replica.shard, replica.incarnation, replica.loggedCommit);
     }
 
     public void save(int shard, HardState hardState) {
@@ -82,7 +120,7 @@ public final class RecordWriter {
         if (replica != null) {
             replica.commit(index, indexBatch);
         }
-        Invariant.check(index <= (replica == null ? 0 : replica.committed().index()), "a commit is the end of a run");
+        Invariant.check(index <= (replica == null ? 0 : replica.committedIndex()), "a commit is the end of a run");
     }
 
     private void index(StoredReplica replica, BatchSummary batch) {
@@ -116,7 +154,7 @@ public final class RecordWriter {
                 log.append(begin().bytes(directoryRecord), LogRecord.Kind.NOTE, 0, 0, number));
     }
 
-    /** Puts a good copy in place of a stored run. It touches no log, so it need not wait its turn. */
+    /** Puts a good copy in place of a stored run. */
     public void patch(Log.Place place, SealedBatch batch) {
         WireWriter out = new WireWriter();
         BatchCodec.encode(batch, out);
@@ -132,7 +170,7 @@ public final class RecordWriter {
             if (replica.loggedCommit < replica.commitAtLastTick) {
                 logCommit(replica);
             }
-            replica.commitAtLastTick = replica.committed().index();
+            replica.commitAtLastTick = replica.committedIndex();
         }
         if (background.compactor.takeManifestRequest() || log.tail() - frozenAt >= settings.replayBytes()) {
             freeze(null);
@@ -147,7 +185,7 @@ public final class RecordWriter {
     /** Records every commit that the log lacks. */
     public void logCommits() {
         for (StoredReplica replica : catalog.replicas()) {
-            if (replica.loggedCommit < replica.committed().index()) {
+            if (replica.loggedCommit < replica.committedIndex()) {
                 logCommit(replica);
             }
         }

@@ -1,0 +1,66 @@
+package dev.hawser.storage.recovery;
+
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.MerkleTree;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.catalog.BatchCodec;
+import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.log.LogReader;
+import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.WireReader;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** Makes runs from records. An entry that was stored from a block gets its own seal here. Thread-safe. */
+public final class BatchReader {
+    /** Shards that are copied side by side pass through the same blocks. */
+    private static final int REMEMBERED_TREES = 256;
+
+    private record Tree(long address, MerkleTree tree, Seal onRoot) {}
+
+    private final Hash cluster;
+    private final LogReader log;
+    private final AtomicReferenceArray<@Nullable Tree> trees = new AtomicReferenceArray<>(REMEMBERED_TREES);
+
+    public BatchReader(Hash cluster, LogReader log) {
+        this.cluster = cluster;
+        this.log = log;
+    }
+
+    /** Returns null if the record, or its block's seal, is damaged or gone. */
+    @Nullable
+    public SealedBatch at(long address) {
+        LogRecord record = log.record(address);
+        return record == null || !record.kind().holdsEntries() ? null : of(record, BatchCodec.decode(cluster, record));
+    }
+
+    /** Returns null if its block's seal is damaged. */
+    @Nullable
+    SealedBatch of(LogRecord record, BatchCodec.Decoded decoded) {
+        if (decoded.seal() != null) {
+            return new SealedBatch(decoded.entries(), decoded.seal());
+        }
+        Tree block = treeAt(BatchCodec.sealAddress(record));
+        return block == null
+                ? null
+                : new SealedBatch(decoded.entries(), block.tree.seal(BatchCodec.leaf(record), block.onRoot));
+    }
+
+    private @Nullable Tree treeAt(long address) {
+        int slot = (int) Checksums.mix(address) & (REMEMBERED_TREES - 1);
+        Tree known = trees.get(slot);
+        if (known != null && known.address == address) {
+            return known;
+        }
+        LogRecord record = log.record(address);
+        if (record == null || record.kind() != LogRecord.Kind.BLOCK_SEAL) {
+            return null;
+        }
+        BlockSeal seal = BlockSeal.read(new WireReader(record.body()));
+        Tree made = new Tree(address, new MerkleTree(seal.leaves()), seal.onRoot());
+        trees.set(slot, made);
+        return made;
+    }
+}
