@@ -82,8 +82,17 @@ final class HeldBlock {
         return excluded.cardinality() == replicas.length ? null : new Message.BlockAck(root, excluded);
     }
 
-    /** Counts a member's ack for each entry that it covers, and returns whether every member has now acked. */
+    /**
+     * Counts a member's ack for each entry that it covers, and returns whether every member has now acked. Only a
+     * member's first ack counts, or its few bytes could cost a pass over the block again and again.
+     */
     boolean count(Verified verified, BitSet excluded) {
+        MemberSet set = Objects.requireNonNull(members);
+        int seat = set.seatOf(verified.from().node());
+        if (seat < 0 || (ackers & 1 << seat) != 0) {
+            return false;
+        }
+        ackers |= 1 << seat;
         boolean open = false;
         for (int entry = 0; entry < replicas.length && !settled; entry++) {
             Replica replica = replicas[entry];
@@ -95,9 +104,6 @@ final class HeldBlock {
             }
         }
         settled = !open;
-        MemberSet set = Objects.requireNonNull(members);
-        int seat = set.seatOf(verified.from().node());
-        ackers |= seat < 0 ? 0 : 1 << seat;
         return Integer.bitCount(ackers) == set.others.length;
     }
 }

@@ -83,7 +83,6 @@ final class Leader implements Role {
     }
 
     void flush() {
-        boolean proposed = !unsealed.isEmpty();
         for (int i = 0; i < unsealed.size(); i++) {
             replica.members().add(this, unsealed.get(i));
         }
@@ -95,7 +94,7 @@ final class Leader implements Role {
                     ? AppendRules.opening(log.configuration(), proof.votes())
                     : schedule.next();
             if (opening || !configuration.equals(log.configuration())) {
-                if (proposed) {
+                if (head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
                 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * store, so a long uncommitted tail costs little memory.
  */
 public final class RaftLog {
+    /** An idle shard may keep this many hashes of its last entry's block. Of more it keeps only that entry's path. */
+    private static final int MAX_IDLE_LEAVES = 128;
+
     /**
      * The configuration in force from {@code index} on, and the entry that set it, or null for the founding
      * configuration.
@@ -59,7 +62,9 @@ public final class RaftLog {
     /** If the last entry came in a block, its tip is made from these three when an election needs it. */
     private @Nullable BlockSeal tipBlock;
     private int tipEntry;
-    private final long[] tipDigests = new long[2 * MerkleTree.WORDS];
+    private final long[] tipDigests = new long[3 * MerkleTree.WORDS];
+    private long idleIndex;
+    private long idleSince;
     private int cuts;
 
     RaftLog(int shard, Host host, SavedReplica saved) {
@@ -121,12 +126,12 @@ public final class RaftLog {
 
     @Nullable
     SignedHead tip() {
-        if (tipBlock != null) {
-            Hash previous = Objects.requireNonNull(position(lastIndex - 1)).hash();
-            setTip(new SignedHead(new Header(shard, lastTerm, lastIndex, previous, Hash.at(tipDigests, 0),
-                    Hash.at(tipDigests, MerkleTree.WORDS)), tipBlock.on(tipEntry)));
+        if (tipBlock == null) {
+            return tip;
         }
-        return tip;
+        return new SignedHead(new Header(shard, lastTerm, lastIndex, Hash.at(tipDigests, 0),
+                Hash.at(tipDigests, MerkleTree.WORDS), Hash.at(tipDigests, 2 * MerkleTree.WORDS)),
+                tipBlock.on(tipEntry));
     }
 
     private void setTip(@Nullable SignedHead newHead) {
@@ -296,6 +301,14 @@ public final class RaftLog {
 
     void tick() {
         recent.shrink(oldestNeeded());
+        if (tipBlock != null && tipBlock.leaves().length > MAX_IDLE_LEAVES * MerkleTree.WORDS) {
+            if (idleIndex != lastIndex) {
+                idleIndex = lastIndex;
+                idleSince = host.now();
+            } else if (host.now() - idleSince > host.timing().patience()) {
+                setTip(tip());
+            }
+        }
     }
 
     void addPrefetchTargets(List<Object> parts) {

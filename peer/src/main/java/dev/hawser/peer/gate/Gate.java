@@ -104,12 +104,12 @@ public final class Gate {
             long checkedBefore = proofs.signaturesChecked();
             Rejection rejection = check(from.node(), message, shared);
             boolean costSignature = proofs.signaturesChecked() != checkedBefore;
-            if (rejection == null) {
-                Message kept = message instanceof Message.Entries block ? screen(from, block, shared) : message;
-                passed.add(new Verified(from, kept, costSignature, shared));
+            if (rejection != null) {
+                refuse(from, rejection, costSignature);
+            } else if (message instanceof Message.Entries entries) {
+                passed.add(screen(from, entries, costSignature, shared));
             } else {
-                rejections.count(from.node(), rejection);
-                limiter.refused(from, rejection, costSignature);
+                passed.add(new Verified(from, message, costSignature, shared));
             }
         }
         return passed;
@@ -128,6 +128,11 @@ public final class Gate {
     private List<Verified> refuse(Peer from, Rejection rejection) {
         rejections.count(from.node(), rejection);
         return List.of();
+    }
+
+    private void refuse(Peer from, Rejection rejection, boolean costSignature) {
+        rejections.count(from.node(), rejection);
+        limiter.refused(from, rejection, costSignature);
     }
 
     private @Nullable Rejection check(int from, Message message, Shared shared) {
@@ -175,25 +180,29 @@ public final class Gate {
         // Each entry must be able to leave the block as a run that the gate would pass.
         if (depth + entries.seal().path().size() > Seal.MAX_DEPTH
                 || block.weight() + SealedBatch.OVERHEAD_WEIGHT > SealedBatch.MAX_WEIGHT
-                || entries.skipped().length() > block.size()) {
+                || entries.skipped().length() > block.size()
+                || entries.skipped().cardinality() == block.size()) {
             return Rejection.MALFORMED;
         }
-        Rejection unsealed = proofs.check(entries.seal(), block.root());
-        return unsealed != null || entries.seal().node() == from ? unsealed : Rejection.NOT_LEADER;
+        return entries.seal().node() == from ? proofs.check(entries.seal(), block.root()) : Rejection.NOT_LEADER;
     }
 
-    /** Counts and skips the entries that do not belong here. The others are of other shards, and go on. */
-    private Message.Entries screen(Peer from, Message.Entries entries, Shared shared) {
+    /**
+     * Counts and skips the entries that do not belong here. The others are of other shards, and go on. As with the
+     * appends that they stand for, it is the first that has cost the check of the signature.
+     */
+    private Verified screen(Peer from, Message.Entries entries, boolean costSignature, Shared shared) {
         Block block = entries.block();
         BitSet skipped = entries.skipped();
-        for (int entry = 0; entry < block.size(); entry++) {
+        int first = skipped.nextClearBit(0);
+        for (int entry = first; entry < block.size(); entry++) {
             Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
             if (rejection != null) {
-                rejections.count(from.node(), rejection);
+                refuse(from, rejection, costSignature && entry == first);
                 skipped.set(entry);
             }
         }
-        return entries;
+        return new Verified(from, entries, costSignature && !skipped.get(first), shared);
     }
 
     private @Nullable Rejection checkEntry(Block block, int entry, Shared shared) {
@@ -219,7 +228,7 @@ public final class Gate {
             SealedBatch batch = new SealedBatch(List.of(block.entry(entry)), tree[0].seal(entry, entries.seal()));
             return new Verified(verified.from(),
                     new Message.Append(batch.shard(), batch.first().term(), List.of(batch)),
-                    false, verified::isFromMemberOf);
+                    verified.costSignature() && entry == entries.skipped().nextClearBit(0), verified::isFromMemberOf);
         };
     }
 

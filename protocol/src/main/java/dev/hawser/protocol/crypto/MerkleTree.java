@@ -1,5 +1,6 @@
 package dev.hawser.protocol.crypto;
 
+import dev.hawser.protocol.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ public final class MerkleTree {
 
     /** The leaves are not copied. */
     public MerkleTree(long[] leaves) {
+        Invariant.check(leaves.length > 0, "a tree has a leaf");
         for (long[] level = leaves;; level = parents(level)) {
             levels.add(level);
             if (level.length == WORDS) {

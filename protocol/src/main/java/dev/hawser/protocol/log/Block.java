@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's flush for one set of members: batches of many shards, as the flat bytes that are sent and stored, with
- * what was found by hashing them in a few arrays. Entry {@code i} stands for a run of that one entry; see {@link
- * #batch}. Immutable once built or read.
+ * what was found by hashing them in a few arrays. Entry {@code i} stands for a run of that one entry.
+ * Immutable once built or read.
  */
 public final class Block {
     /** With the most statements under one signature, this keeps every entry's path within {@link Seal#MAX_DEPTH}. */
@@ -163,9 +163,9 @@ public final class Block {
         return Hash.at(rows, entry * WORDS + PREVIOUS);
     }
 
-    /** Copies the entry's owner tag and then its body's digest: eight words. */
+    /** Copies the entry's previous hash, its owner tag and its body's digest: twelve words. */
     public void copyDigests(int entry, long[] to) {
-        System.arraycopy(rows, entry * WORDS + OWNER_TAG, to, 0, 2 * MerkleTree.WORDS);
+        System.arraycopy(rows, entry * WORDS + PREVIOUS, to, 0, 3 * MerkleTree.WORDS);
     }
 
     public long firstVersion(int entry) {
@@ -206,11 +206,6 @@ public final class Block {
     /** Decodes an entry, and hashes it again. */
     public Entry entry(int entry) {
         return Entry.read(cluster, new WireReader(ByteBuffer.wrap(bytes, start(entry), end(entry) - start(entry))));
-    }
-
-    /** What an entry of this block stands for. */
-    public SealedBatch batch(int entry, Seal onRoot) {
-        return new SealedBatch(List.of(entry(entry)), new BlockSeal(hashes, onRoot).on(entry));
     }
 
     @Override

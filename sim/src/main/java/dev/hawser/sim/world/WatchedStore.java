@@ -89,7 +89,7 @@ public final class WatchedStore implements Store {
 
     @Override
     public void append(Block block, int entry, BlockSeal seal) {
-        record(block.batch(entry, seal.onRoot()));
+        record(block.run(entry, seal.onRoot()));
         store.append(block, entry, seal);
     }
 
