@@ -2,6 +2,7 @@ package dev.hawser.sim.checks;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -24,7 +25,23 @@ final class Durable extends Check {
             History.Fact fact = history.fact(ack.synced().hash());
             require(fact != null && fact.wasSyncedBy(from.node()),
                     () -> from + " acks what it has not synced: " + Words.of(ack));
+        } else if (message instanceof Message.BlockAck ack) {
+            world.network.blocks.expand(from.node(), ack).values()
+                    .forEach(implied -> requireTrueNow(from, (Message.Ack) implied));
         }
+    }
+
+    /** A block's ack may stand only for acks that the replicas themselves could send at that moment. */
+    private void requireTrueNow(Boot from, Message.Ack ack) {
+        Replica replica = from.engine().replica(ack.shard());
+        WatchedStore.Shadow shadow = from.store().shadows().get(ack.shard());
+        int index = (int) ack.synced().index();
+        require(replica != null && shadow != null && replica.incarnation().equals(ack.incarnation())
+        // Its own pre-vote, sealed in the flush that sends the ack, can be what starts its next term.
+                && (replica.term() == ack.term() || replica.hardState().votedFor() == from.node())
+                && shadow.synced >= index && shadow.log.get(index - 1).entry.position().equals(ack.synced()),
+                () -> from + " acks a block, which stands for " + Words.of(ack) + ", with "
+                        + (replica == null ? "no replica" : Words.of(replica)));
     }
 
     /**

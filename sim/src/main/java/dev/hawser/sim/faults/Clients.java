@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Clients {
     private static final List<String> STREAMS = List.of("cart", "ledger", "audit");
     private static final int MAX_ATTEMPTS = 4;
+    private static final int VOLLEY_STREAMS = 12;
 
     private static final class Account {
         final String tenant;
@@ -78,7 +79,11 @@ public final class Clients {
     /** Sends requests, about {@code gapNanos} apart, until {@link #stop}. */
     public void start(long gapNanos) {
         if (!stopped) {
-            burst(null);
+            if (dice.oneIn(8)) {
+                volley();
+            } else {
+                burst(null);
+            }
             world.scheduler.after(dice.nextLong(2 * gapNanos), () -> start(gapNanos));
         }
     }
@@ -93,6 +98,22 @@ public final class Clients {
             Account account = !revoked.isEmpty() && dice.oneIn(8) ? dice.pick(revoked) : dice.pick(accounts);
             Request request = nextRequest(account);
             send(account, request, first != null ? first : anyNode(), 1);
+        }
+    }
+
+    /** Appends at one moment to streams of every shard that one node leads, so that its blocks have many entries. */
+    private void volley() {
+        int shard = dice.nextInt(world.shape.shards());
+        Boot leader = world.network.running().stream().filter(boot -> boot.leads(shard)).findFirst().orElse(null);
+        for (Account account : accounts) {
+            for (int n = 0; leader != null && n < VOLLEY_STREAMS; n++) {
+                String stream = n < STREAMS.size() ? STREAMS.get(n) : "item-" + n;
+                if (leader.leads(range(account.tenant).shardOf(stream)) && dice.oneIn(2)) {
+                    Request request = append(account, stream, Request.Append.ANY_VERSION);
+                    world.call(leader, request, world.shape.linkNanos(),
+                            reply -> onReply(account, request, reply, MAX_ATTEMPTS));
+                }
+            }
         }
     }
 

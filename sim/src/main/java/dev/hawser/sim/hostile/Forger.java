@@ -7,6 +7,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -19,6 +20,7 @@ import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.world.World;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,12 @@ public final class Forger {
         return new SealedBatch(List.of(entry), sealer.seal(entry.hash()));
     }
 
+    /** The runs' entries as one block, with none skipped. */
+    public Message.Entries block(Signer sealer, List<SealedBatch> batches) {
+        Block block = Block.of(world.cluster(), batches.stream().flatMap(batch -> batch.entries().stream()).toList());
+        return new Message.Entries(block, sealer.seal(block.root()), new BitSet());
+    }
+
     /** Each voter claims to be sure, as the incarnation that the configuration seats. */
     public ElectionCertificate proof(Ballot ballot, Configuration configuration, List<Signer> voters) {
         return new ElectionCertificate(ballot, voters.stream().map(voter -> vote(voter, ballot,
@@ -67,6 +75,7 @@ public final class Forger {
         return switch (message) {
             case Message.Append m -> new Message.Append(m.shard(), m.term(),
                     m.batches().stream().map(batch -> signAs(signer, batch)).toList());
+            case Message.Entries m -> new Message.Entries(m.block(), signer.seal(m.block().root()), m.skipped());
             case Message.RepairResponse m -> new Message.RepairResponse(m.shard(), signAs(signer, m.batch()));
             case Message.VoteResponse m ->
                 new Message.VoteResponse(m.shard(), m.ballot(), vote(signer, m.ballot(), m.vote().incarnation()));

@@ -3,9 +3,15 @@ package dev.hawser.sim.hostile;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
+import dev.hawser.peer.message.Frame;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -55,11 +61,32 @@ public final class Injector {
         // Proof of two signed histories is meant to end the replica's trust in that key. And each directory delta has
         // its own proof, so the true ones before a false one are applied; P2's check sees that they are true.
         if (counted != null && counted.reason() != Rejection.EQUIVOCATION && verdict.change != null
-                && target.engine().directory().version() == version) {
+                && target.engine().directory().version() == version
+                && total(counts) - total(countsBefore) >= messagesIn(frame, from)) {
             throw new Violation("P3 rejection",
                     target + " rejects " + what.get() + " as " + counted.reason() + ", and yet " + verdict.change);
         }
         return verdict;
+    }
+
+    /** A block that its sender has sealed stands for several messages, and each is refused or heeded by itself. */
+    private int messagesIn(byte[] frame, Peer from) {
+        List<Message> messages;
+        try {
+            messages = WireReader.whole(frame, Frame::read).messages();
+        } catch (MalformedException refused) {
+            return 1;
+        }
+        SealChecker seals = new SealChecker(world.cluster(), world.history.directory()::authority);
+        return messages.size() == 1 && messages.getFirst() instanceof Message.Entries entries
+                && entries.seal().node() == from.node() && seals.verifies(entries.seal(), entries.block().root())
+                && !target.engine().directory().isRetired(from.node(), from.keyRank())
+                        ? entries.block().size() - entries.skipped().cardinality()
+                        : 1;
+    }
+
+    private static long total(Map<Rejections.Source, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private Map<Rejections.Source, Long> rejections() {

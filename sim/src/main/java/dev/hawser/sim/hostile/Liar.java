@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * One member of a running cluster that sends, beside its true messages, a lie in each of their fields. It passes off
@@ -34,9 +35,9 @@ import java.util.regex.Pattern;
 public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
     private static final Pattern PROVED = Pattern.compile("(Append|VoteResponse|Cosignature|CheckpointMessage"
-            + "|RepairResponse|Vouched|AnnounceTerm\\.proof"
-            + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
-            + "|VoteRequest\\.shard");
+            + "|Entries\\.(block|seal)|RepairResponse|Vouched|AnnounceTerm\\.proof"
+                    + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
+                    + "|VoteRequest\\.shard");
     /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
     private static final int FRAMES_EACH = 400;
     private static final int FRAMES_EACH_MESSAGE = 40;
@@ -97,11 +98,20 @@ public final class Liar implements Watcher {
         // The allowance is spread over time, so that lies meet every state that the run goes through.
         long allowed = FRAMES_EACH * (SECOND + world.scheduler.now()) / (8 * SECOND);
         if (!stopped && to != liar.node && spent.getOrDefault(message.getClass(), 0) < allowed
-                && (own || (dice.oneIn(3) && !(message instanceof Message.Ack)))) {
+                && mayLieAbout(message, own) && (own || dice.oneIn(3))) {
             spent.merge(message.getClass(), FRAMES_EACH_MESSAGE, Integer::sum);
             // Before the true message arrives, or some time after.
             world.scheduler.after(dice.oneIn(2) ? 0 : dice.spread(MILLI, SECOND), () -> attack(to, message, own));
         }
+    }
+
+    /** Another's ack, or a block's ack with fewer entries excluded, would claim what the liar does not hold. */
+    private static boolean mayLieAbout(Message message, boolean own) {
+        return switch (message) {
+            case Message.Ack _ -> own;
+            case Message.BlockAck ack -> own && ack.excluded().isEmpty();
+            default -> true;
+        };
     }
 
     /** Repairs are rare in an honest run, so their messages are made up from the log. */
@@ -131,7 +141,7 @@ public final class Liar implements Watcher {
         }
         count(injector.inject(self, frame, () -> "a replay of " + Words.of(message)));
         mustReject(injector, new Peer(liar.node, 0), frame, () -> "a retired key's " + Words.of(message));
-        if (message instanceof Message.ForShard) {
+        if (message instanceof Message.ForShard || message instanceof Message.Entries) {
             mustReject(injector, new Peer(99, self.keyRank()), frame, () -> "an outsider's " + Words.of(message));
         }
     }
@@ -163,6 +173,8 @@ public final class Liar implements Watcher {
     private boolean wouldBetray(Message message) {
         return switch (message) {
             case Message.Append append -> terms.contains(append.term());
+            case Message.Entries entries ->
+                IntStream.range(0, entries.block().size()).mapToLong(entries.block()::term).anyMatch(terms::contains);
             case Message.RepairResponse repairResponse -> repairResponse.batch().seal().node() == liar.node;
             case Message.VoteResponse voteResponse -> !voteResponse.ballot().preVote();
             default -> false;

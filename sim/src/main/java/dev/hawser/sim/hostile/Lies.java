@@ -2,6 +2,7 @@ package dev.hawser.sim.hostile;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -14,6 +15,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a lie for each field of a value, however deep. It works by reflection, so a new field is covered at once. */
@@ -41,6 +44,9 @@ public final class Lies {
 
     /** An entry's fields. Its hash is worked out from them. */
     public record EntryFields(int shard, long term, long index, Hash previous, Body body) {}
+
+    /** A block's fields. Its bytes and its root are worked out from them. */
+    public record BlockFields(List<Entry> entries) {}
 
     private final Hash cluster;
     private final Dice dice;
@@ -64,6 +70,9 @@ public final class Lies {
                     new EntryFields(entry.shard(), entry.term(), entry.index(), entry.header().previous(),
                             entry.body()),
                     changed -> rebuild.apply(entry((EntryFields) changed)), lies);
+            case Block block -> collect(field,
+                    new BlockFields(IntStream.range(0, block.size()).mapToObj(block::entry).toList()),
+                    changed -> rebuild.apply(block((BlockFields) changed)), lies);
             case List<?> items -> collectItems(field, items, rebuild, lies);
             case Record _,UnsequencedAppend _ when !(value instanceof Hash || value instanceof Id128) -> {
                 Anatomy anatomy = ANATOMIES.computeIfAbsent(value.getClass(), Lies::anatomy);
@@ -109,6 +118,11 @@ public final class Lies {
             case Set<?> names -> Set.of("x" + names.size());
             case Hash hash -> new Hash(hash.a(), hash.b(), hash.c(), hash.d() ^ 1L << dice.nextInt(Long.SIZE));
             case Id128 id -> new Id128(id.high() ^ 1L << dice.nextInt(Long.SIZE), id.low());
+            case BitSet places -> {
+                BitSet changed = (BitSet) places.clone();
+                changed.flip(dice.nextInt(dice.among(1, 2, 8, 2 * Block.MAX_ENTRIES)));
+                yield changed;
+            }
             case byte[] bytes -> {
                 byte[] changed = Arrays.copyOf(bytes, Math.max(1, bytes.length));
                 changed[dice.nextInt(changed.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
@@ -136,6 +150,13 @@ public final class Lies {
 
     private Entry entry(EntryFields fields) {
         return new Entry(cluster, fields.shard, fields.term, fields.index, fields.previous, fields.body);
+    }
+
+    private Block block(BlockFields fields) {
+        if (fields.entries.isEmpty()) {
+            throw new IllegalArgumentException("a block without entries has no root");
+        }
+        return Block.of(cluster, fields.entries);
     }
 
     private static Anatomy anatomy(Class<?> type) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every field of every replica on a node, found by reflection so that none can be overlooked: logs, terms, votes,
- * timers, tallies and waiting reads.
+ * timers, tallies, waiting reads, and the blocks and early acks that the node holds for them.
  */
 final class Snapshot {
     /**
@@ -69,6 +69,10 @@ final class Snapshot {
         } else if (value instanceof Collection<?> items) {
             add(name, items.size());
             items.forEach(item -> add(name, item));
+        } else if (value instanceof Object[] items) {
+            add(name, Arrays.asList(items));
+        } else if (value instanceof int[] numbers) {
+            add(name, Arrays.toString(numbers));
         } else if (value instanceof long[] words) {
             add(name, Arrays.toString(words));
         } else if (value instanceof Map<?, ?> map) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The links between processes, as the transport keeps them, and all that can go wrong on the way. */
 public final class Network {
-    /** Decides the fate of single messages. */
+    /** Decides the fate of single messages. It sees a block or its ack whole, and then each message that it stands for. */
     public interface Filter {
         /** Returns false to keep the message off the wire. */
         boolean passes(Boot from, int to, Message message);
@@ -32,6 +32,8 @@ public final class Network {
 
     private static final int RECORDINGS = 128;
     private static final int SILENT_HEARTBEATS = 20;
+
+    public final BlockRecord blocks;
 
     private final World world;
     private final Dice dice;
@@ -46,6 +48,7 @@ public final class Network {
     Network(World world) {
         this.world = world;
         dice = world.dice;
+        blocks = new BlockRecord(world);
     }
 
     /** The processes that are alive, paused ones included. */
@@ -147,20 +150,39 @@ public final class Network {
     void send(Boot from, int to, Frame frame) {
         List<Message> passed = new ArrayList<>(frame.messages().size());
         for (Message message : frame.messages()) {
-            world.tell(watcher -> watcher.sent(from, to, message));
-            if (filters.isEmpty() || List.copyOf(filters).stream().allMatch(each -> each.passes(from, to, message))) {
-                passed.add(message);
+            Message left = watchAndFilter(from, to, message);
+            if (left != null) {
+                passed.add(left);
             }
         }
         Wire wire = from.wires.get(to);
         if (wire != null && !passed.isEmpty()) {
-            byte[] bytes = encode(new Frame(frame.cluster(), passed));
+            Frame left = new Frame(frame.cluster(), passed);
+            byte[] bytes = encode(left);
             world.trace(() -> from + " -> " + wire.to + " #" + Arrays.hashCode(bytes) % 1000 + " "
                     + passed.stream().map(Words::of).collect(Collectors.joining("; ")));
             world.fingerprint(bytes);
             record(new Recording(from.machine, wire.shown, to, bytes));
-            wire.send(bytes);
+            wire.send(left, bytes);
         }
+    }
+
+    /** Returns what the filters leave of a message. */
+    private @Nullable Message watchAndFilter(Boot from, int to, Message message) {
+        Map<Integer, Message> parts = blocks.expand(from.node(), message);
+        world.tell(watcher -> watcher.sent(from, to, message));
+        parts.values().forEach(part -> world.tell(watcher -> watcher.sent(from, to, part)));
+        Message left = passes(from, to, message) ? message : null;
+        for (Map.Entry<Integer, Message> part : parts.entrySet()) {
+            if (left != null && !passes(from, to, part.getValue())) {
+                left = blocks.without(part.getKey(), left);
+            }
+        }
+        return left;
+    }
+
+    private boolean passes(Boot from, int to, Message message) {
+        return filters.isEmpty() || List.copyOf(filters).stream().allMatch(each -> each.passes(from, to, message));
     }
 
     private void record(Recording recording) {

@@ -29,7 +29,7 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
 
     public static Shape draw(Dice dice) {
         int replicas = dice.among(1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5);
-        return new Shape(replicas + dice.among(0, 0, 1, 1, 2, 4), replicas, dice.among(1, 1, 2, 2, 3),
+        return new Shape(replicas + dice.among(0, 0, 1, 1, 2, 4), replicas, dice.among(1, 1, 2, 2, 3, 6, 12),
                 dice.spread(50 * MICRO, 10 * MILLI), dice.spread(50 * MICRO, 10 * MILLI), dice.among(2, 8, 64),
                 dice.oneIn(5) ? 1500 : Settings.DEFAULT_REPAIR_GRACE_MILLIS, dice.oneIn(2), dice.oneIn(4),
                 dice.oneIn(2));

@@ -89,7 +89,8 @@ public final class WatchedStore implements Store {
 
     @Override
     public void append(Block block, int entry, BlockSeal seal) {
-        record(block.run(entry, seal.onRoot()));
+        record(world.network.blocks.batch(block, entry, seal.onRoot()));
+        world.tell(watcher -> watcher.took(boot, block, entry));
         store.append(block, entry, seal);
     }
 

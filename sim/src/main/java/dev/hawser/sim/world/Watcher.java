@@ -4,6 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.transport.Identity;
 
@@ -15,7 +16,11 @@ public interface Watcher {
     /** The engine has finished a turn. */
     default void stepped(Boot boot) {}
 
+    /** A block or its ack is followed by each append or ack that it stands for. */
     default void sent(Boot from, int to, Message message) {}
+
+    /** A message has come to the end of its link, and is about to meet the gate. */
+    default void arriving(Boot boot, Message message) {}
 
     /** A frame from the peer has just been through the gate, which counted {@code refusedAsRetired} refusals. */
     default void received(Boot boot, Peer from, long refusedAsRetired) {}
@@ -25,6 +30,9 @@ public interface Watcher {
 
     /** A replica is about to store a run. */
     default void storing(Boot boot, SealedBatch batch) {}
+
+    /** The run that a replica has just stored is an entry of this block, which it took without expanding it. */
+    default void took(Boot boot, Block block, int entry) {}
 
     /** A replica has replaced a damaged run with a peer's copy. */
     default void repaired(Boot boot, SealedBatch batch) {}

@@ -4,12 +4,13 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.peer.gate.Peer;
+import dev.hawser.peer.message.Frame;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /** One direction of one connection. Frames keep their order, and wait while the path or the reader is stuck. */
 final class Wire {
-    private record InFlight(long arrivesAt, byte[] bytes) {}
+    private record InFlight(long arrivesAt, Frame frame, byte[] bytes) {}
 
     final Boot from;
     final Boot to;
@@ -35,20 +36,20 @@ final class Wire {
         return room;
     }
 
-    void send(byte[] bytes) {
+    void send(Frame frame, byte[] bytes) {
         if (frames.size() >= 16 * world.shape.roomFrames()) {
             overflowed = true;
             return;
         }
         long delay = world.network.delay(from, to);
-        frames.add(new InFlight(world.scheduler.now() + delay, bytes));
+        frames.add(new InFlight(world.scheduler.now() + delay, frame, bytes));
         world.scheduler.after(delay, this::deliver);
     }
 
     void deliver() {
         while (!frames.isEmpty() && frames.getFirst().arrivesAt <= world.scheduler.now() && to.isAlive()
                 && !to.isPaused() && world.network.carries(from.machine, to.machine) && !to.engine().backlogged()) {
-            world.network.arrive(shown, to, frames.removeFirst().bytes);
+            arrive(frames.removeFirst());
         }
         if ((roomAwaited || overflowed) && frames.size() < world.shape.roomFrames()) {
             boolean lostFrames = overflowed;
@@ -58,6 +59,11 @@ final class Wire {
         }
     }
 
+    private void arrive(InFlight sent) {
+        sent.frame.messages().forEach(message -> world.tell(watcher -> watcher.arriving(to, message)));
+        world.network.arrive(shown, to, sent.bytes);
+    }
+
     /** Loses the frames in flight, or lets them arrive late, after those of the next connection. */
     void close(boolean linger) {
         List<InFlight> stragglers = linger ? List.copyOf(frames) : List.of();
@@ -65,7 +71,7 @@ final class Wire {
         if (!stragglers.isEmpty()) {
             to.later(world.dice.spread(MILLI, 2 * SECOND), () -> {
                 if (world.network.carries(from.machine, to.machine)) {
-                    stragglers.forEach(frame -> world.network.arrive(shown, to, frame.bytes));
+                    stragglers.forEach(this::arrive);
                 }
             });
         }

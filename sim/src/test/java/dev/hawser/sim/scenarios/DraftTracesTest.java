@@ -19,6 +19,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
@@ -283,26 +284,66 @@ class DraftTracesTest {
         });
     }
 
+    /** Only release 0.1.0 made runs of several entries. They are still stored, sent and committed whole. */
     @Test
     void aTornRunIsDroppedWholeAndFetchedAgain() {
         Stage.play(s -> {
             Position before = s.last(s.b);
             List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
-            three.forEach(append -> s.world.call(s.a.boot(), append, 0, _ -> {}));
+            Message.Append run = loseAsOneRun(s, three);
+            s.allBut(s.a).forEach(node -> s.deliver(s.a, node, run));
             s.until("B has written the run", () -> s.last(s.b).index() > before.index() + 2
                     && (!Spot.find(s.b, three.getLast()).isEmpty() || s.b.boot().store().isIdle()));
             s.assume(!s.b.boot().store().isIdle());
             assertEquals(3, s.b.boot().store().run(0, before.index() + 1).entries().size());
-            s.b.kill();
-            Spot third = Spot.find(s.b, three.getLast()).getFirst();
-            int size = s.b.disk.contents(third.file()).length;
-            s.b.disk.truncate(third.file(), third.offset());
-            s.b.disk.truncate(third.file(), size);
-            s.assume(!Spot.find(s.b, three.get(1)).isEmpty());
+            tearAtTheThird(s, three);
 
-            s.b.start();
             assertEquals(before, s.last(s.b));
+            s.a.start();
+            s.until("B has all three again", () -> s.committed(s.b) >= before.index() + 3);
+            assertEquals(3, s.b.boot().store().run(0, before.index() + 1).entries().size());
+        });
+    }
+
+    /** A orders the appends and loses power before it has written or sent them. Returns them as a single run. */
+    private static Message.Append loseAsOneRun(Stage s, List<Request.Append> appends) {
+        Stage.Dam dam = s.dam(Message.Append.class, s.b, s.c, s.d, s.e);
+        s.a.stallDisk(true);
+        appends.forEach(append -> s.world.call(s.a.boot(), append, 0, _ -> {}));
+        s.until("A has sealed them", () -> dam.held.size() == 4 * appends.size());
+        s.a.cutPower();
+        s.a.stallDisk(false);
+        dam.remove();
+        List<SealedBatch> batches = dam.held.stream().filter(each -> each.to() == s.b.node)
+                .map(each -> ((Message.Append) each.message()).batches().getFirst()).toList();
+        return new Message.Append(0, batches.getFirst().first().term(),
+                List.of(new SealedBatch(batches.stream().map(SealedBatch::first).toList(), batches.getLast().seal())));
+    }
+
+    @Test
+    void aTornBlockLosesItsEndAndThatIsFetchedAgain() {
+        Stage.play(s -> {
+            Position before = s.last(s.b);
+            List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
+            three.forEach(append -> s.world.call(s.a.boot(), append, 0, _ -> {}));
+            s.until("B has written the block", () -> s.last(s.b).index() > before.index() + 2
+                    && (!Spot.find(s.b, three.getLast()).isEmpty() || s.b.boot().store().isIdle()));
+            s.assume(!s.b.boot().store().isIdle());
+            tearAtTheThird(s, three);
+
+            assertTrue(s.last(s.b).index() < before.index() + 3);
             s.until("B has all three again", () -> s.committed(s.b) >= before.index() + 3);
         });
+    }
+
+    /** Restarts B with zeros from the third append's payload on. */
+    private static void tearAtTheThird(Stage s, List<Request.Append> three) {
+        s.b.kill();
+        Spot third = Spot.find(s.b, three.getLast()).getFirst();
+        int size = s.b.disk.contents(third.file()).length;
+        s.b.disk.truncate(third.file(), third.offset());
+        s.b.disk.truncate(third.file(), size);
+        s.assume(!Spot.find(s.b, three.get(1)).isEmpty());
+        s.b.start();
     }
 }
