@@ -16,6 +16,8 @@ public final class ClientAccess {
     private final Backoff backoff;
     private final Map<Integer, ProbeResult> found = new ConcurrentHashMap<>();
     private boolean unreachable;
+    private volatile boolean standsAside;
+    private long giveWayAt;
 
     ClientAccess(Loop loop) {
         this.loop = loop;
@@ -31,7 +33,10 @@ public final class ClientAccess {
         return found.getOrDefault(node, ProbeResult.NONE);
     }
 
-    /** Takes the peers' recent heartbeats, and returns whether this node should stand aside. */
+    /**
+     * Takes the peers' recent heartbeats, and returns whether this node should give up its shards. If clients cannot
+     * reach it, it first waits until the others would have said the same of themselves.
+     */
     boolean review(@Nullable Heartbeat[] heartbeats) {
         int witnesses = 0;
         int silent = 0;
@@ -44,10 +49,20 @@ public final class ClientAccess {
             silent += result == ProbeResult.SILENT ? 1 : 0;
         }
         unreachable = silent >= LEAST_WITNESSES && 2 * silent > witnesses;
-        if (loop.takeFailedRequest() || unreachable) {
+        boolean failed = loop.takeFailedRequest();
+        if (failed || !standsAside) {
+            giveWayAt = loop.now() + (failed ? 0 : 3 * loop.settings.heartbeatMillis() * 1_000_000);
+        }
+        if (failed || unreachable) {
             backoff.startOrExtend(loop.now());
         }
-        return backoff.isActive(loop.now());
+        standsAside = backoff.isActive(loop.now());
+        return standsAside && loop.now() - giveWayAt >= 0;
+    }
+
+    /** Whether peers should give this node no shards. From any thread. */
+    boolean standsAside() {
+        return standsAside;
     }
 
     /** Whether most witnesses get no answer from this node's client port. */

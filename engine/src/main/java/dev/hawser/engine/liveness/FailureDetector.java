@@ -75,7 +75,8 @@ public final class FailureDetector {
         Heartbeat said = own;
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Heartbeat(boot, said.healthy() && moving, said.diskFull(), said.standsAside(), said.congested(),
+        return new Heartbeat(boot, said.healthy() && moving, said.diskFull(), clientAccess.standsAside(),
+                said.congested(),
                 said.lagging(), said.delay(), said.lateness(), isRecent(last, now) || of(to) != null,
                 clientAccess.foundAt(to), now, last == null ? 0 : last.heartbeat.sentAt() + (now - last.at),
                 directoryVersion, moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode();
