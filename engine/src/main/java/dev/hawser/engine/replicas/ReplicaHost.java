@@ -46,7 +46,6 @@ public final class ReplicaHost implements Host, Peers {
     final ConcurrencyLimit concurrencyLimit;
 
     private final Loop loop;
-    private final ShardTable hosted;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
     private final CatchUp catchUp;
@@ -64,7 +63,6 @@ public final class ReplicaHost implements Host, Peers {
         copiedAt = loop.now();
         concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
-        this.hosted = hosted;
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;

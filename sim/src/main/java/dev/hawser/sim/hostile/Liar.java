@@ -36,8 +36,8 @@ public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
     private static final Pattern PROVED = Pattern.compile("(Append|VoteResponse|Cosignature|CheckpointMessage"
             + "|Entries\\.(block|seal)|RepairResponse|Vouched|AnnounceTerm\\.proof"
-                    + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
-                    + "|VoteRequest\\.shard");
+            + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
+            + "|VoteRequest\\.shard");
     /** Frames spent on each type of message in one run, so that the common ones do not crowd out the rare. */
     private static final int FRAMES_EACH = 400;
     private static final int FRAMES_EACH_MESSAGE = 40;

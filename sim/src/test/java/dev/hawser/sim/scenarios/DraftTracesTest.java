@@ -28,6 +28,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
@@ -321,7 +322,7 @@ class DraftTracesTest {
     }
 
     @Test
-    void aTornBlockLosesItsEndAndThatIsFetchedAgain() {
+    void aTornBlockIsDroppedWholeAndFetchedAgain() {
         Stage.play(s -> {
             Position before = s.last(s.b);
             List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
@@ -331,17 +332,17 @@ class DraftTracesTest {
             s.assume(!s.b.boot().store().isIdle());
             tearAtTheThird(s, three);
 
-            assertTrue(s.last(s.b).index() < before.index() + 3);
+            assertEquals(before, s.last(s.b));
             s.until("B has all three again", () -> s.committed(s.b) >= before.index() + 3);
         });
     }
 
-    /** Restarts B with zeros from the third append's payload on. */
+    /** Restarts B with zeros from the sector of the third append's payload on. */
     private static void tearAtTheThird(Stage s, List<Request.Append> three) {
         s.b.kill();
         Spot third = Spot.find(s.b, three.getLast()).getFirst();
         int size = s.b.disk.contents(third.file()).length;
-        s.b.disk.truncate(third.file(), third.offset());
+        s.b.disk.truncate(third.file(), third.offset() & -Disk.SECTOR_BYTES);
         s.b.disk.truncate(third.file(), size);
         s.assume(!Spot.find(s.b, three.get(1)).isEmpty());
         s.b.start();

@@ -36,7 +36,7 @@ public final class RecordWriter {
     private WireWriter scratch = new WireWriter();
     private long frozenAt;
     /** The block whose seal was stored last, and where. */
-    private long @Nullable [] sealedLeaves;
+    private @Nullable BlockSeal storedSeal;
     private long sealAddress;
 
     public RecordWriter(Log log, Patches patches, Recovery recovered, Background background, StoreSettings settings) {
@@ -90,8 +90,8 @@ public final class RecordWriter {
     }
 
     private void storeOnce(BlockSeal seal) {
-        if (seal.leaves() != sealedLeaves) {
-            sealedLeaves = seal.leaves();
+        if (!seal.equals(storedSeal)) {
+            storedSeal = seal;
             seal.write(begin());
             sealAddress = log.append(scratch, LogRecord.Kind.BLOCK_SEAL, 0, 0, 0);
         }
