@@ -9,10 +9,12 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
+import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tenants that append, retry, read and follow feeds at any node, and now and then try what they may not. */
-public final class Clients {
+public final class Clients implements Watcher {
     private static final List<String> STREAMS = List.of("cart", "ledger", "audit");
     private static final int MAX_ATTEMPTS = 4;
     private static final int VOLLEY_STREAMS = 12;
@@ -56,6 +58,7 @@ public final class Clients {
         dice = world.dice;
         // Large events are slow to simulate, and the only way to make a catch-up take several messages.
         largestEvent = dice.oneIn(40) ? 250_000 : 2000;
+        world.watch(this);
     }
 
     public void addTenant() {
@@ -80,7 +83,9 @@ public final class Clients {
     public void start(long gapNanos) {
         if (!stopped) {
             if (dice.oneIn(8)) {
-                volley();
+                int shard = dice.nextInt(world.shape.shards());
+                world.network.running().stream().filter(boot -> boot.leads(shard)).findFirst()
+                        .ifPresent(leader -> volley(leader, world.shape.linkNanos()));
             } else {
                 burst(null);
             }
@@ -101,16 +106,22 @@ public final class Clients {
         }
     }
 
+    /** A block that is made while a member catches up on some of its shards has entries to skip and to exclude. */
+    @Override
+    public void arriving(Boot boot, Message message) {
+        if (!stopped && message instanceof Message.Ack ack && ack.resendAfter() >= 0 && dice.oneIn(4)) {
+            volley(boot, 0);
+        }
+    }
+
     /** Appends at one moment to streams of every shard that one node leads, so that its blocks have many entries. */
-    private void volley() {
-        int shard = dice.nextInt(world.shape.shards());
-        Boot leader = world.network.running().stream().filter(boot -> boot.leads(shard)).findFirst().orElse(null);
+    private void volley(Boot leader, long delayNanos) {
         for (Account account : accounts) {
-            for (int n = 0; leader != null && n < VOLLEY_STREAMS; n++) {
+            for (int n = 0; n < VOLLEY_STREAMS; n++) {
                 String stream = n < STREAMS.size() ? STREAMS.get(n) : "item-" + n;
                 if (leader.leads(range(account.tenant).shardOf(stream)) && dice.oneIn(2)) {
                     Request request = append(account, stream, Request.Append.ANY_VERSION);
-                    world.call(leader, request, world.shape.linkNanos(),
+                    world.call(leader, request, delayNanos,
                             reply -> onReply(account, request, reply, MAX_ATTEMPTS));
                 }
             }
