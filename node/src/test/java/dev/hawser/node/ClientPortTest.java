@@ -33,10 +33,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -161,6 +164,30 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
     }
 
     @Test
+    void aPageThatWaitsForTheSocketIsNotKeptInTheHeap() throws IOException {
+        acceptor.close();
+        List<WeakReference<Reply>> made = new ArrayList<>();
+        CompletableFuture<Long> kept = new CompletableFuture<>();
+        // It answers on the connection's own thread, so nothing is sent until it has answered all of one frame.
+        port = new ClientPort(_ -> (_, reply) -> {
+            if (made.size() == 16) {
+                System.gc();
+                kept.complete(made.stream().filter(each -> !each.refersTo(null)).count());
+            }
+            Reply page = page();
+            made.add(new WeakReference<>(page));
+            reply.accept(page);
+        }, 16 << 20, refusals);
+        acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 2, port::serve,
+                refusals);
+        NodeConnection connection = open(cluster.admin(), 1, 0);
+        connection.loop().execute(() -> IntStream.range(0, 17).forEach(i -> connection.send(i, read("k"))));
+        assertEquals(0, kept.join());
+        until("each is answered", () -> replies.size() == 17);
+        replies.values().forEach(reply -> assertEquals(page(), reply));
+    }
+
+    @Test
     void aTenantGetsOnlyItsShareOfConnections() throws IOException {
         acceptor.close();
         acceptor = new Acceptor(loops, "clients", address, () -> keys.current().acceptClient(), 100, port::serve,
@@ -249,9 +276,12 @@ class ClientPortTest implements NodeConnection.Listener, ClientPort.Handler {
     /** A read gets a page of 1 MiB. */
     @Override
     public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
-        held.add(() -> reply.accept(request instanceof Request.Read
-                ? new Reply.Page(List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", PAGE))), 0, 1, "", 1)
-                : new Reply.Appended(1, request.key(), 1)));
+        held.add(
+                () -> reply.accept(request instanceof Request.Read ? page() : new Reply.Appended(1, request.key(), 1)));
+    }
+
+    private static Reply page() {
+        return new Reply.Page(List.of(new StoredEvent("t", "s", 1, 1, 0, Event.binary("e", "", PAGE))), 0, 1, "", 1);
     }
 
     @Override

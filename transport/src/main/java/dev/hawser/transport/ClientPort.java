@@ -10,6 +10,7 @@ import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
@@ -123,6 +124,12 @@ public final class ClientPort {
         final List<Reservation> reservations = new ArrayList<>();
         long onTab;
         long queued;
+
+        void add(Reservation reservation, long bytesOnTab, long bytesQueued) {
+            reservations.add(reservation);
+            onTab += bytesOnTab;
+            queued += bytesQueued;
+        }
     }
 
     private final class Session extends Framed<Answer> {
@@ -131,7 +138,7 @@ public final class ClientPort {
         private final Handler handler;
         private final ConnectionBuffers.Tab tab;
         private final LoopShare.Gate gate;
-        private final ReplyQueue<Answer> largeReplies = new ReplyQueue<>(this::enqueueInTurn);
+        private final ReplyQueue<Runnable> largeReplies = new ReplyQueue<>(Runnable::run);
         private final Future<?> watchdog;
         private final AtomicLong unreservedBytes = new AtomicLong();
         private Payer owner = Payer.STRANGERS;
@@ -240,17 +247,24 @@ public final class ClientPort {
             if (onTab > 0) {
                 unreservedBytes.addAndGet(onTab);
             }
-            // Routes take no memory until they are encoded, and then there is room for one.
-            long bytes = Footprint.isShared(reply) ? ReplyQueue.WINDOW_BYTES : Footprint.of(reply);
-            if (bytes > LARGE_REPLY_BYTES) {
-                largeReplies.add(reservation.payer(), new Answer(id, reply, reservation, onTab, bytes), bytes);
+            long bytes = Footprint.of(reply);
+            if (Footprint.isShared(reply)) {
+                // Routes take no memory until they are encoded, and then there is room for one.
+                Answer answer = new Answer(id, reply, reservation, onTab, ReplyQueue.WINDOW_BYTES);
+                sendInTurn(reservation.payer(), answer.queued(), () -> enqueue(answer));
+            } else if (bytes > LARGE_REPLY_BYTES) {
+                ByteBuf frame = encodeFrame(out -> Envelopes.writeReply(id, reply, out));
+                Batch batch = new Batch();
+                batch.add(reservation, onTab, bytes);
+                sendInTurn(reservation.payer(), bytes, () -> settle(batch, sendFrame(frame)));
             } else {
                 enqueue(new Answer(id, reply, reservation, onTab, 0));
             }
         }
 
-        private void enqueueInTurn(Answer answer) {
-            gate.writeInTurn(answer.reservation().payer(), () -> enqueue(answer));
+        /** Waits for the payer's turn on this connection, and then for its turn on the thread. */
+        private void sendInTurn(Payer payer, long bytes, Runnable send) {
+            largeReplies.add(payer, () -> gate.writeInTurn(payer, send), bytes);
         }
 
         @Override
@@ -261,7 +275,7 @@ public final class ClientPort {
 
         @Override
         protected void encode(Answer answer, WireWriter out) {
-            encoding.reservations.add(answer.reservation());
+            encoding.add(answer.reservation(), answer.onTab(), answer.queued());
             int start = out.size();
             if (versionAgreed) {
                 Envelopes.writeReply(answer.id(), answer.reply(), out);
@@ -272,14 +286,17 @@ public final class ClientPort {
                 unreservedBytes.addAndGet(out.size() - start);
                 encoding.onTab += out.size() - start;
             }
-            encoding.onTab += answer.onTab();
-            encoding.queued += answer.queued();
         }
 
         @Override
         protected void written(ChannelFuture write) {
             Batch batch = encoding;
             encoding = new Batch();
+            settle(batch, write);
+        }
+
+        /** Gives back what the batch holds once it has left, or never will. */
+        private void settle(Batch batch, ChannelFuture write) {
             write.addListener(done -> {
                 batch.reservations.forEach(Reservation::close);
                 unreservedBytes.addAndGet(-batch.onTab);

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,24 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(channel.alloc().directBuffer(LENGTH_BYTES).writeInt(0));
     }
 
+    /**
+     * Encodes a frame on this thread, whichever it is, into memory outside the heap. A large item that must wait for the
+     * socket should wait in this form: as objects it would be copied by every collection.
+     */
+    protected final ByteBuf encodeFrame(Consumer<WireWriter> content) {
+        WireWriter out = SCRATCH.get().reset();
+        content.accept(out);
+        ByteBuf frame = addFrame(channel.alloc().directBuffer(LENGTH_BYTES + out.size()), out);
+        trimScratch(out);
+        return frame;
+    }
+
+    /** Writes such a frame, after the items that are waiting, and releases it. Call it on the event loop. */
+    protected final ChannelFuture sendFrame(ByteBuf frame) {
+        drain();
+        return write(frame);
+    }
+
     /** Bytes encoded that the socket has not yet taken. */
     public final long unsentBytes() {
         return unsentBytes.get();
@@ -141,26 +160,38 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
                 if (batch == null) {
                     batch = channel.alloc().directBuffer(LENGTH_BYTES + out.size());
                 }
-                batch.writeInt(out.size()).writeBytes(out.array(), 0, out.size());
+                addFrame(batch, out);
             }
         } catch (RuntimeException e) {
             // Items are lost, which the other end can only learn from a close.
             fail(e);
         }
         if (batch != null) {
-            int bytes = batch.readableBytes();
-            unsentBytes.addAndGet(bytes);
-            written(channel.writeAndFlush(batch).addListener(done -> {
-                unsentBytes.addAndGet(-bytes);
-                sent();
-            }));
+            written(write(batch));
         }
-        if (out.array().length > KEPT_SCRATCH_BYTES) {
-            SCRATCH.remove();
-        }
+        trimScratch(out);
         if (!outbox.isEmpty()) {
             scheduleDrain();
         }
+    }
+
+    private static ByteBuf addFrame(ByteBuf frames, WireWriter content) {
+        return frames.writeInt(content.size()).writeBytes(content.array(), 0, content.size());
+    }
+
+    private static void trimScratch(WireWriter scratch) {
+        if (scratch.array().length > KEPT_SCRATCH_BYTES) {
+            SCRATCH.remove();
+        }
+    }
+
+    private ChannelFuture write(ByteBuf frames) {
+        int bytes = frames.readableBytes();
+        unsentBytes.addAndGet(bytes);
+        return channel.writeAndFlush(frames).addListener(done -> {
+            unsentBytes.addAndGet(-bytes);
+            sent();
+        });
     }
 
     /** Closes the connection, and passes the first cause on to {@link #closed}. Call it on the event loop. */

@@ -1,24 +1,29 @@
 package dev.hawser.api.pools;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A queue in which payers take turns, so that an item waits for one of each other payer's at most. Not thread-safe. */
 public final class RoundRobin<T> {
     /** Only payers with items, next turn first. */
-    private final Map<Payer, Queue<T>> queues = new LinkedHashMap<>();
+    private final Map<Payer, Deque<T>> queues = new LinkedHashMap<>();
 
     public void add(Payer payer, T item) {
         queues.computeIfAbsent(payer, absent -> new ArrayDeque<>()).add(item);
     }
 
-    /** The oldest item of the next payer that is {@code ready}, or null if there is none. */
+    /** Ahead of the payer's own items. It changes nobody's turn. */
+    public void addFirst(Payer payer, T item) {
+        queues.computeIfAbsent(payer, absent -> new ArrayDeque<>()).addFirst(item);
+    }
+
+    /** The first item of the next payer that is {@code ready}, or null if there is none. */
     public @Nullable T poll(Predicate<Payer> ready) {
-        for (Map.Entry<Payer, Queue<T>> next : queues.entrySet()) {
+        for (Map.Entry<Payer, Deque<T>> next : queues.entrySet()) {
             if (ready.test(next.getKey())) {
                 return takeTurn(next.getKey(), next.getValue());
             }
@@ -26,7 +31,7 @@ public final class RoundRobin<T> {
         return null;
     }
 
-    private T takeTurn(Payer payer, Queue<T> queue) {
+    private T takeTurn(Payer payer, Deque<T> queue) {
         queues.remove(payer);
         T item = queue.remove();
         if (!queue.isEmpty()) {

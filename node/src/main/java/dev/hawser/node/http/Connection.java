@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -204,12 +205,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         bodySize = 0;
         Payer payer = reservation.payer();
         var _ = api.serve(request, whole, context.executor(), reservation)
-                .thenAccept(response -> whenDue(payer, response.body(), () -> respond(request, response)));
+                .thenAccept(response -> respondWhenDue(payer, request, response.withoutBody(), join(response.body())));
+    }
+
+    /** From any thread. A reply waits outside the heap, where no collection has to copy it. */
+    private ByteBuf join(List<ByteBuffer> pieces) {
+        return Replies.join(pieces, context.alloc());
     }
 
     /** From any thread. A short reply is written at once, and a long one in its payer's turn. */
-    private void whenDue(Payer payer, List<ByteBuffer> pieces, Runnable write) {
-        if (Response.length(pieces) > SHORT_REPLY_BYTES) {
+    private void respondWhenDue(Payer payer, HttpRequest request, Response response, ByteBuf content) {
+        Runnable write = () -> respond(request, response, content);
+        if (content.readableBytes() > SHORT_REPLY_BYTES) {
             gate.writeInTurn(payer, write);
         } else if (context.executor().inEventLoop()) {
             write.run();
@@ -218,24 +225,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void respond(HttpRequest request, Response answer) {
-        Response.Chunks rest = answer.rest();
+    private void respond(HttpRequest request, Response response, ByteBuf content) {
+        Response.Chunks rest = response.rest();
         if (rest != null) {
             context.channel().closeFuture().addListener(closed -> {
                 rest.close();
                 reservation.close();
             });
-            stream(request, answer, rest);
+            stream(request, response, content, rest);
             return;
         }
         // Only what was read is ever withheld. A short reply is covered by the connection's slot.
-        int length = Response.length(answer.body());
+        int length = content.readableBytes();
         reservation.resize(Resource.BULK_READS, 0);
         boolean fits = reservation.resize(Resource.BYTES, length > SHORT_REPLY_BYTES ? length : 0);
-        Response response = fits || HttpApi.writes(request) ? answer : outOfMemory().response();
         boolean keepAlive = HttpUtil.isKeepAlive(request);
+        HttpResponse message;
+        if (fits || HttpApi.writes(request)) {
+            message = whole(response, content, keepAlive);
+        } else {
+            content.release();
+            message = whole(outOfMemory().response(), keepAlive);
+        }
         allow(api.limits().transfer());
-        context.writeAndFlush(whole(response, keepAlive)).addListener(written -> {
+        context.writeAndFlush(message).addListener(written -> {
             reservation.close();
             if (!keepAlive || !written.isSuccess()) {
                 close();
@@ -250,23 +263,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    private void stream(HttpRequest request, Response response, Response.Chunks rest) {
+    private void stream(HttpRequest request, Response response, ByteBuf first, Response.Chunks rest) {
         api.count(response.status());
         var _ = context.write(Replies.endless(response, request.protocolVersion()));
-        send(request.method().equals(HttpMethod.HEAD) ? List.of() : response.body(), rest);
+        send(request.method().equals(HttpMethod.HEAD) ? first.clear() : first, rest);
     }
 
-    private void send(List<ByteBuffer> chunk, Response.Chunks rest) {
+    private void send(ByteBuf chunk, Response.Chunks rest) {
         allow(api.limits().transfer());
-        if (chunk.isEmpty()) {
+        if (!chunk.isReadable()) {
+            chunk.release();
             context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> close());
             return;
         }
-        context.writeAndFlush(Replies.chunk(chunk, context.alloc())).addListener(written -> {
+        context.writeAndFlush(new DefaultHttpContent(chunk)).addListener(written -> {
             if (written.isSuccess()) {
                 allow(api.limits().idle());
                 Payer payer = reservation.payer();
-                var _ = rest.next().exceptionally(_ -> List.of())
+                var _ = rest.next().exceptionally(_ -> List.of()).thenApply(this::join)
                         .thenAccept(next -> gate.writeInTurn(payer, () -> send(next, rest)));
             } else {
                 close();
@@ -288,8 +302,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private HttpResponse whole(Response response, boolean keepAlive) {
+        return whole(response, join(response.body()), keepAlive);
+    }
+
+    private HttpResponse whole(Response response, ByteBuf content, boolean keepAlive) {
         api.count(response.status());
-        return Replies.whole(response, keepAlive, context.alloc());
+        return Replies.whole(response, content, keepAlive);
     }
 
     private boolean hold(long bytes) {

@@ -4,9 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -37,8 +35,7 @@ final class Replies {
         return last.text;
     }
 
-    static HttpResponse whole(Response response, boolean keepAlive, ByteBufAllocator allocator) {
-        ByteBuf body = join(response.body(), allocator);
+    static HttpResponse whole(Response response, ByteBuf body, boolean keepAlive) {
         HttpResponse message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()), body);
         HttpUtil.setContentLength(message, body.readableBytes());
@@ -53,12 +50,8 @@ final class Replies {
         return describe(head, response, false);
     }
 
-    static HttpContent chunk(List<ByteBuffer> pieces, ByteBufAllocator allocator) {
-        return new DefaultHttpContent(join(pieces, allocator));
-    }
-
     /** TLS takes its input from outside the heap, so this is the only copy. */
-    private static ByteBuf join(List<ByteBuffer> pieces, ByteBufAllocator allocator) {
+    static ByteBuf join(List<ByteBuffer> pieces, ByteBufAllocator allocator) {
         ByteBuf all = allocator.directBuffer(Response.length(pieces));
         pieces.forEach(piece -> all.writeBytes(piece.duplicate()));
         return all;

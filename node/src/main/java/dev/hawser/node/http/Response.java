@@ -41,6 +41,11 @@ record Response(int status, String contentType, List<ByteBuffer> body, Map<Strin
         return new Response(200, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8), Map.of());
     }
 
+    /** All but {@link #body}, for a reply that waits with its body elsewhere. */
+    Response withoutBody() {
+        return new Response(status, contentType, List.of(), headers, rest);
+    }
+
     static int length(List<ByteBuffer> pieces) {
         int length = 0;
         for (ByteBuffer piece : pieces) {

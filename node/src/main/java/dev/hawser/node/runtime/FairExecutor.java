@@ -14,6 +14,7 @@ final class FairExecutor {
     private final int threadsEach;
     private final RoundRobin<Task> waiting = new RoundRobin<>();
     private final Map<Payer, Integer> running = new HashMap<>();
+    private final ThreadLocal<Payer> whoseTurn = new ThreadLocal<>();
     private int idle;
 
     FairExecutor(Executor pool, int threads) {
@@ -22,9 +23,16 @@ final class FairExecutor {
         idle = threads;
     }
 
-    /** The queue is bounded by its callers: every task belongs to a reservation. */
+    /**
+     * The queue is bounded by its callers: every task belongs to a reservation. A task that one of the payer's own tasks
+     * gives is that work's next step, and goes first: behind the rest, what it needs would outlive several collections.
+     */
     synchronized void execute(Payer payer, Runnable work) {
-        waiting.add(payer, new Task(payer, work));
+        if (payer.equals(whoseTurn.get())) {
+            waiting.addFirst(payer, new Task(payer, work));
+        } else {
+            waiting.add(payer, new Task(payer, work));
+        }
         startNext();
     }
 
@@ -38,9 +46,11 @@ final class FairExecutor {
     }
 
     private void run(Task task) {
+        whoseTurn.set(task.payer());
         try {
             task.work().run();
         } finally {
+            whoseTurn.remove();
             finished(task.payer());
         }
     }

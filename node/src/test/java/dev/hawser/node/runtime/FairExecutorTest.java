@@ -35,6 +35,21 @@ class FairExecutorTest {
         assertEquals(List.of("a", "a", "b", "b", "a", "neighbour"), ran.subList(0, 6));
     }
 
+    @Test
+    void theNextStepOfWorkGoesAheadOfItsOwnPayersBacklogButNotOfAnothers() {
+        executor.execute(Payer.tenant("a"), () -> {
+            executor.execute(Payer.tenant("a"), () -> ran.add("a's next step"));
+            executor.execute(Payer.tenant("b"), () -> ran.add("b's newest"));
+        });
+        submit("a", 3);
+        submit("b", 4);
+        while (!threads.isEmpty()) {
+            threads.remove().run();
+        }
+        assertEquals(List.of("a", "a's next step", "a", "a"), ran.stream().filter(t -> t.startsWith("a")).toList());
+        assertEquals(List.of("b", "b", "b", "b", "b's newest"), ran.stream().filter(t -> t.startsWith("b")).toList());
+    }
+
     private void submit(String tenant, int tasks) {
         IntStream.range(0, tasks).forEach(_ -> executor.execute(Payer.tenant(tenant), () -> ran.add(tenant)));
     }
