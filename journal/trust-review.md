@@ -12,12 +12,12 @@ counted voices without asking whose they were.
 | Who | Got | Now | Shown by |
 |---|---|---|---|
 | A past generation of the directory, which is one node if the cluster grew from one | signed routes for a new client with a current profile, or showed it the genesis alone | The profile pins the generation. | `PastGenerationTest`: each forgery holds without the pin |
-| The same | did so to a node that forwards, which had no profile and began at the genesis | It begins at its own copy, before each request. | `PastGenerationTest` |
+| The same | did so to a node that forwards, which had no profile and began at the genesis | It begins at its own copy, before each request. | `PastGenerationTest`: a false acknowledgement without it |
 | A shard's former members | replayed honest routes from before the move | The profile pins the routes' version. | `PastGenerationTest`: they hold without the pin |
 | Any two nodes | made `credential revoke` succeed with the key in force; kept a retirement out of `trust.root`; hid a credential | A majority of the directory, as the signed routes name it | `LyingMemberTest` failed before |
 | One node that is all that answers, even an honest one | gave `trust export` its copy as current | Refused | the same |
 | Any one node | made `keys recover` say that the cluster was lost | A majority must refuse, or confirm the new key. | the same |
-| Any one node | refused an order, and could submit it later | The order is offered to the members before a refusal is believed. | `LyingMemberTest`; not run on the old code |
+| Any one node | refused an order, and could submit it later | The order is offered to the members before a refusal is believed. | `LyingMemberTest` fails without it |
 | An order that was slow to commit | shortened the wait of `credential revoke` for a removed node, which ran from the signing | It allows for the 20 s in which an order is offered. | reading only |
 
 For the commands we weighed signing the whole topology and the audit list into the directory's head. That makes a second
