@@ -24,6 +24,7 @@
     <module>cli</module>
     <module>lab</module>
     <module>sim</module>
+    <module>microbench</module>
     <module>dist</module>
   </modules>
 

@@ -30,8 +30,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Loads stores as an event loop would, and prints what it cost. {@code storage.md} has the commands. It ends
- * without closing them, so a second run on the same folder times a restart after a crash.
+ * Loads stores as an event loop would, and prints what it cost. {@code runs-of-the-store.md} has the commands. It
+ * ends without closing them, so a second run on the same folder times a restart after a crash.
  */
 final class StoreBench implements Runnable {
     private static final int STORES = Integer.getInteger("stores", 1);
