@@ -1,7 +1,7 @@
 // The "Exports" section of docs/reference/formats.md. A file is read part by part, so its size does not matter.
 import { H, Reader, number, require } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
-import { bodyDigest, exportHead, page as readPage } from './structures.mjs';
+import { bodyDigest, eventDigest, exportHead, page as readPage } from './structures.mjs';
 
 export const EXPORT_START = 'hawser-export-';
 const MAX_PART_BYTES = 1 << 24;
@@ -77,4 +77,4 @@ function verifyShard(read, grounds, claim, ends) {
   return events;
 }
 
-const digestOf = (batch) => bodyDigest(batch, batch.events.map(({ encoded }) => H('hw1.event', batch.salt, encoded)));
+const digestOf = (batch) => bodyDigest(batch, batch.events.map(({ encoded }) => eventDigest(batch, encoded)));

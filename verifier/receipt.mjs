@@ -1,12 +1,14 @@
 // The "Receipts" section of docs/reference/formats.md.
 import { H, Reader, Refusal, bool, bytes, number, require, string, utf8 } from './encoding.mjs';
 import { Grounds } from './grounds.mjs';
-import { bodyDigest as digestOf, proof as readProof } from './structures.mjs';
+import { bodyDigest as digestOf, eventDigest, proof as readProof } from './structures.mjs';
 
 const FIELD_TYPES = new Map(Object.entries({
   format: 'string', tenant: 'string', stream: 'string', version: 'bigint', time_ms: 'bigint', id: 'string',
   type: 'string', json: 'boolean', data_text: 'string', data_base64: 'string', proof: 'string',
+  metadata_text: 'string', metadata_base64: 'string',
 }));
+const FORMATS = new Map([['hawser-receipt-1', 1], ['hawser-receipt-2', 2]]);
 const JSON_TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"|[^\s:,"{}]+/g;
 
 /** Returns the event and where it was committed, or throws a Refusal. */
@@ -22,17 +24,23 @@ export function verifyReceipt(file, root) {
   require(tenant === attestation.tenant, 'the proof is for another tenant');
   require(shard === shardOf(stream, attestation), "the checkpoint is not of the stream's shard");
 
-  const data = 'data_text' in receipt ? Buffer.from(receipt.data_text) : base64(receipt.data_base64);
-  const event = H('hw1.event', proof.salt, string(id), string(type), bool(json), bytes(data));
+  const format = FORMATS.get(receipt.format);
+  const data = bytesOf(receipt, 'data');
+  const metadata = bytesOf(receipt, 'metadata');
+  require(data, 'it needs one of data_text and data_base64');
+  require(!metadata || (format === 2 && metadata.length > 0), 'its metadata is empty, or in a receipt of format 1');
+  const event1 = [string(id), string(type), bool(json), bytes(data)];
+  const event = Buffer.concat(format === 1 ? event1 : [proof.salt, ...event1, bytes(metadata ?? Buffer.of())]);
   const firstVersion = version - BigInt(proof.before.length);
   require(firstVersion >= 1n, 'the version is too low');
-  const bodyDigest = digestOf(
-    { firstVersion, timeMillis: receipt.time_ms, tenantId: attestation.tenantId, tenant, stream, salt: proof.salt },
-    [...proof.before, event, ...proof.after]);
+  const batch = {
+    format, firstVersion, timeMillis: receipt.time_ms, tenantId: attestation.tenantId, tenant, stream, salt: proof.salt,
+  };
+  const bodyDigest = digestOf(batch, [...proof.before, eventDigest(batch, event), ...proof.after]);
   const ownerTag = H('hw1.owner', attestation.tenantId, number(index));
   require(hash.equals(grounds.entryHash({ shard, term, index, previous: proof.previous, ownerTag, bodyDigest })),
     'the event is not the one that was committed');
-  return { tenant, stream, version, id, type, json, data, shard, index };
+  return { tenant, stream, version, id, type, json, data, metadata, shard, index };
 }
 
 /** JSON.parse checks the syntax, but it hides a repeated field and rounds large integers, so values come from tokens. */
@@ -43,7 +51,7 @@ function readFields(text) {
   } catch {
     throw new Refusal('it is not JSON');
   }
-  require(parsed?.format === 'hawser-receipt-1', 'it is not a receipt of format hawser-receipt-1');
+  require(FORMATS.has(parsed?.format), 'it is not a receipt of format 1 or 2');
   require(Object.values(parsed).every((value) => typeof value !== 'object'), 'a field has the wrong type');
   const tokens = text.match(JSON_TOKEN);
   const fields = {};
@@ -57,9 +65,16 @@ function readFields(text) {
     require(typeof value !== 'string' || value.isWellFormed(), `the field ${name} holds half a surrogate pair`);
     fields[name] = value;
   }
-  require('data_text' in fields !== 'data_base64' in fields, 'it needs one of data_text and data_base64');
-  require(Object.keys(fields).length === FIELD_TYPES.size - 1, 'a field is missing');
+  require([...FIELD_TYPES.keys()].every((name) => name in fields || /_(text|base64)$/.test(name)), 'a field is missing');
   return fields;
+}
+
+/** The bytes that a receipt gives as text or in Base64, or undefined if it has neither field. */
+function bytesOf(receipt, name) {
+  const { [`${name}_text`]: text, [`${name}_base64`]: encoded } = receipt;
+  if (encoded === undefined) return text === undefined ? undefined : Buffer.from(text);
+  require(text === undefined, `it has both ${name}_text and ${name}_base64`);
+  return base64(encoded);
 }
 
 function base64(text) {

@@ -1,4 +1,4 @@
-// The structures of docs/reference/formats.md that proofs hold. Each function but the last reads one from a Reader.
+// The structures of docs/reference/formats.md that proofs hold. Each function but the last two reads one from a Reader.
 import * as write from './encoding.mjs';
 import { H, require } from './encoding.mjs';
 
@@ -77,15 +77,18 @@ export const exportHead = (r, hasEnds) => ({
   ...(hasEnds && { challenge: r.string(), ends: r.list((each) => each.list(end, MAX_MEMBERS)) }),
 });
 
-const event = (r) => ({ id: r.string(), type: r.string(), json: r.bool(), data: r.bytes() });
+const event1 = (r) => ({ id: r.string(), type: r.string(), json: r.bool(), data: r.bytes() });
+const event = (r) => ({ salt: id(r), ...event1(r), metadata: r.bytes() });
 
 /** An export holds no control entry in full. */
 function entry(r) {
   const start = { shard: r.shard(), term: r.number(), index: r.number(), previous: hash(r) };
-  require(r.u8() === 0, 'an entry that is given in full holds no batch');
+  const format = { 0: 1, 2: 2 }[r.u8()];
+  require(format, 'an entry that is given in full holds no batch');
   const batch = {
     firstVersion: r.number(), timeMillis: r.number(), tenantId: id(r), tenant: r.string(), stream: r.string(),
-    salt: id(r), events: r.list((each) => each.withEncoding(event), MAX_EVENTS),
+    format, ...(format === 1 && { salt: id(r) }),
+    events: r.list((each) => each.withEncoding(format === 1 ? event1 : event), MAX_EVENTS),
   };
   require(batch.firstVersion >= 1n && batch.events.length >= 1, 'a batch has no events, or no first version');
   return { ...start, batch };
@@ -97,6 +100,13 @@ export function page(r) {
   return r.repeat(count, (each) => (each.bool() ? entry(each) : header(each)));
 }
 
-export const bodyDigest = ({ firstVersion, timeMillis, tenantId, tenant, stream, salt }, eventDigests) =>
-  H('hw1.body', write.number(firstVersion), write.number(timeMillis), tenantId, write.string(tenant),
-    write.string(stream), salt, write.list(eventDigests));
+/** `encoded` is an Event, or in format 1 an Event1. */
+export const eventDigest = ({ format, salt }, encoded) =>
+  (format === 1 ? H('hw1.event', salt, encoded) : H('hw2.event', encoded));
+
+export function bodyDigest({ format, firstVersion, timeMillis, tenantId, tenant, stream, salt }, eventDigests) {
+  const names = [write.number(firstVersion), write.number(timeMillis), tenantId, write.string(tenant), write.string(stream)];
+  return format === 1
+    ? H('hw1.body', ...names, salt, write.list(eventDigests))
+    : H('hw2.body', ...names, write.list(eventDigests));
+}

@@ -243,6 +243,9 @@ components:
         type: {type: string, maxLength: 256}
         data: {description: Any JSON value. It comes back byte for byte.}
         data_base64: {type: string, contentEncoding: base64}
+        metadata:
+          type: [object, 'null']
+          description: Up to 16 KiB. It is signed and comes back byte for byte, but is not compared when an id repeats.
     Appended:
       type: object
       required: [version, token, duplicate, written]
@@ -264,6 +267,11 @@ components:
         time: {type: string, format: date-time}
         data: {description: The JSON value as it was sent.}
         data_base64: {type: string, contentEncoding: base64}
+        metadata: {type: object, description: As it was first sent. Absent if the event has none.}
+        metadata_base64:
+          type: string
+          contentEncoding: base64
+          description: In place of metadata, if a client of the binary port stored something that is no JSON object.
     Page:
       type: object
       required: [events, next, head, token, served_by]

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The sizes that a request must keep to. Clients and nodes check them with the same code. */
 public final class Limits {
+    /** Of data and metadata together. */
     public static final int APPEND_BYTES = 1 << 20;
     public static final int APPEND_EVENTS = 1000;
+    public static final int METADATA_BYTES = 16 << 10;
     public static final int NAME_BYTES = 256;
     public static final int PAGE_EVENTS = 1000;
     /** A page ends with the entry that takes it past this size. */
@@ -36,6 +38,10 @@ public final class Limits {
         String problem = nameProblem("stream name", append.stream());
         for (int i = 0; i < events.size() && problem == null; i++) {
             Event event = events.get(i);
+            if (event.metadata().length > METADATA_BYTES) {
+                return Reply.Failure.of(ErrorCode.TOO_LARGE, "an event's metadata holds at most " + METADATA_BYTES
+                        + " bytes, and this has " + event.metadata().length);
+            }
             bytes += event.size();
             problem = nameProblem("event id", event.id());
             if (problem == null && !event.type().isEmpty()) {
@@ -54,7 +60,8 @@ public final class Limits {
         return bytes <= APPEND_BYTES
                 ? null
                 : Reply.Failure.of(ErrorCode.TOO_LARGE,
-                        "an append holds at most " + APPEND_BYTES + " bytes of data, and this one has " + bytes);
+                        "an append holds at most " + APPEND_BYTES + " bytes of data and metadata, and this one has "
+                                + bytes);
     }
 
     private static @Nullable String repeatedId(List<Event> events) {

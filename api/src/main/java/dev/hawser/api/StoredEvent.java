@@ -14,7 +14,7 @@ public record StoredEvent(String tenant, String stream, long version, long index
     /** Roughly what the objects around one event take. */
     private static final int OVERHEAD_BYTES = 512;
 
-    /** The size of these events' data. */
+    /** The size of these events' data and metadata. */
     public static long dataBytes(List<StoredEvent> events) {
         long bytes = 0;
         for (StoredEvent stored : events) {

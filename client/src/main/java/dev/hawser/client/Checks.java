@@ -65,6 +65,10 @@ final class Checks {
             if (problem != null) {
                 return "the event '" + event.id() + "' is not valid JSON: " + problem;
             }
+            problem = event.hasMetadata() ? JsonText.objectProblem(event.metadata()) : null;
+            if (problem != null) {
+                return "the metadata of the event '" + event.id() + "' must be a JSON object: " + problem;
+            }
         }
         return null;
     }

@@ -37,8 +37,9 @@ class IndependentVerifierIT {
         try (LocalCluster cluster = hawser.clusterUp(7, 4); HawserClient client = cluster.connect()) {
             clusterId = cluster.genesis().cluster().toString();
             hawser.run("tenant", "create", "acme", "--shards", "3").ok();
-            client.append("acme", STREAM, List.of(Event.json("a", "Invoiced", "{\"cents\": 120}"),
-                    Event.binary("b", "Scanned", new byte[]{0, -1, -2}), Event.json("c", "", "\"😀\"")));
+            client.append("acme", STREAM,
+                    List.of(Event.json("a", "Invoiced", "{\"cents\": 120}").withMetadata("{\"by\": \"Zoë\"}"),
+                            Event.binary("b", "Scanned", new byte[]{0, -1, -2}), Event.json("c", "", "\"😀\"")));
             hawser.run("receipt", "acme", STREAM, "1", "--out", "first.json").ok();
             hawser.run("keys", "rotate", "--all").ok();
             hawser.run("receipt", "acme", STREAM, "3", "--out", "rotated.json").ok();
@@ -109,7 +110,7 @@ class IndependentVerifierIT {
     @Test
     void aChangeToAnyFieldIsRefused() throws Exception {
         String receipt = Files.readString(dir.resolve("first.json"));
-        String[][] edits = {{"receipt-1", "receipt-2"}, {"\"acme\"", "\"acmf\""}, {STREAM, "konto-u"},
+        String[][] edits = {{"receipt-2", "receipt-1"}, {"Zoë", "Zoe"}, {"\"acme\"", "\"acmf\""}, {STREAM, "konto-u"},
                 {"\"version\":1", "\"version\":2"}, {"\"version\":1", "\"version\":1.0"},
                 {"\"time_ms\":", "\"time_ms\":1"}, {"\"id\":\"a\"", "\"id\":\"b\""}, {"Invoiced", "Refunded"},
                 {"\"json\":true", "\"json\":false"}, {": 120", ": 12"}, {"\"json\":true,", ""},

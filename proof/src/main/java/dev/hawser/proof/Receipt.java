@@ -2,14 +2,14 @@ package dev.hawser.proof;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
-import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.SaltedEvent;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -20,10 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Proof that one event was committed. {@link ReceiptJson} is its form in a file. */
-public record Receipt(String tenant, String stream, long version, long timeMillis, Event event, Proof proof) {
+public record Receipt(BatchFormat format, String tenant, String stream, long version, long timeMillis, Event event,
+        Proof proof) {
     /**
      * The rest of the event's entry, and a checkpoint on that very entry.
      *
+     * @param salt the event's; in format 1 the other events share it
      * @param before digests of the events before it in the same append
      */
     public record Proof(TrustEvidence evidence, Checkpoint checkpoint, Hash previous, Id128 salt, List<Hash> before,
@@ -44,9 +46,10 @@ public record Receipt(String tenant, String stream, long version, long timeMilli
         UnsequencedAppend unsequenced = eventBatch.unsequenced();
         int at = (int) (version - eventBatch.firstVersion());
         List<Hash> digests = unsequenced.eventDigests();
-        return new Receipt(unsequenced.tenant(), unsequenced.stream(), version, eventBatch.timeMillis(),
-                unsequenced.events().get(at),
-                new Proof(evidence, checkpoint, entry.header().previous(), unsequenced.salt(), digests.subList(0, at),
+        SaltedEvent salted = unsequenced.salted().get(at);
+        return new Receipt(unsequenced.format(), unsequenced.tenant(), unsequenced.stream(), version,
+                eventBatch.timeMillis(), salted.event(),
+                new Proof(evidence, checkpoint, entry.header().previous(), salted.salt(), digests.subList(0, at),
                         digests.subList(at + 1, digests.size())));
     }
 
@@ -71,10 +74,10 @@ public record Receipt(String tenant, String stream, long version, long timeMilli
 
     private Position position(Id128 tenantId, long firstVersion) {
         List<Hash> digests = new ArrayList<>(proof.before);
-        digests.add(UnsequencedAppend.eventDigest(proof.salt, event));
+        digests.add(format.eventDigest(proof.salt, event));
         digests.addAll(proof.after);
-        WireWriter names = tenantId.write(Domain.BODY.begin().number(firstVersion).number(timeMillis));
-        Hash body = Sha256.of(proof.salt.write(names.string(tenant).string(stream)).list(digests, Hash::write));
+        WireWriter header = format.writeHeader(new WireWriter(), tenantId, tenant, stream, proof.salt, digests.size());
+        Hash body = format.digest(firstVersion, timeMillis, header.array(), 0, header.size(), digests);
         Position claimed = body().position();
         return new Header(body().shard(), claimed.term(), claimed.index(), proof.previous,
                 Header.ownerTag(tenantId, claimed.index()), body).position(proof.evidence.cluster());

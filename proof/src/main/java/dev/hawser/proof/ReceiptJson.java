@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.wire.Formats;
 import dev.hawser.wire.MalformedException;
@@ -16,9 +17,9 @@ import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A receipt as people keep it. The fields that they can read are the very ones that are hashed, and no other field is
@@ -26,7 +27,6 @@ import java.util.function.Predicate;
  */
 public final class ReceiptJson {
     private static final String KIND = "hawser-receipt-";
-    private static final int FORMAT = 1;
     private static final ObjectMapper JSON = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
@@ -34,13 +34,13 @@ public final class ReceiptJson {
 
     public static byte[] encode(Receipt receipt) {
         Event event = receipt.event();
-        ObjectNode json = JSON.createObjectNode().put("format", KIND + FORMAT).put("tenant", receipt.tenant())
+        ObjectNode json = JSON.createObjectNode().put("format", KIND + receipt.format().number())
+                .put("tenant", receipt.tenant())
                 .put("stream", receipt.stream()).put("version", receipt.version()).put("time_ms", receipt.timeMillis())
                 .put("id", event.id()).put("type", event.type()).put("json", event.json());
-        if (Arrays.equals(event.text().getBytes(StandardCharsets.UTF_8), event.data())) {
-            json.put("data_text", event.text());
-        } else {
-            json.put("data_base64", Base64.getEncoder().encodeToString(event.data()));
+        putBytes(json, "data", event.data());
+        if (event.hasMetadata()) {
+            putBytes(json, "metadata", event.metadata());
         }
         WireWriter proof = new WireWriter();
         receipt.proof().write(proof);
@@ -48,21 +48,30 @@ public final class ReceiptJson {
                 .getBytes(StandardCharsets.UTF_8);
     }
 
+    private static void putBytes(ObjectNode json, String name, byte[] bytes) {
+        String text = WireReader.utf8(bytes);
+        if (text != null) {
+            json.put(name + "_text", text);
+        } else {
+            json.put(name + "_base64", Base64.getEncoder().encodeToString(bytes));
+        }
+    }
+
     /** Throws {@link ProofException} unless the bytes have the form of a receipt. It does not verify them. */
     public static Receipt decode(byte[] bytes) {
         ObjectNode json = parse(bytes);
-        String format = json.path("format").asText();
-        ProofException.require(format.matches(KIND + "[0-9]{1,9}"), "it is not a receipt or an export");
-        ProofException.require(format.equals(KIND + FORMAT),
-                "the receipt " + Formats.unreadable(format.substring(KIND.length()), FORMAT));
-        json.remove("format");
+        BatchFormat format = takeFormat(json);
         JsonNode isJson = take(json, "json", JsonNode::isBoolean, "true or false");
-        byte[] data = json.has("data_base64")
-                ? base64(json, "data_base64")
-                : text(json, "data_text").getBytes(StandardCharsets.UTF_8);
+        byte[] data = bytes(json, "data");
+        byte[] metadata = {};
+        if (format != BatchFormat.V1 && (json.has("metadata_text") || json.has("metadata_base64"))) {
+            metadata = bytes(json, "metadata");
+            ProofException.require(metadata.length > 0, "its metadata is empty");
+        }
         try {
-            Receipt receipt = new Receipt(text(json, "tenant"), text(json, "stream"), number(json, "version"),
-                    number(json, "time_ms"), new Event(text(json, "id"), text(json, "type"), data, isJson.asBoolean()),
+            Receipt receipt = new Receipt(format, text(json, "tenant"), text(json, "stream"), number(json, "version"),
+                    number(json, "time_ms"),
+                    new Event(text(json, "id"), text(json, "type"), data, isJson.asBoolean(), metadata),
                     WireReader.whole(base64(json, "proof"), Receipt.Proof::read));
             if (!json.isEmpty()) {
                 throw new ProofException("the field \"" + json.fieldNames().next() + "\" is no part of a receipt");
@@ -71,6 +80,22 @@ public final class ReceiptJson {
         } catch (MalformedException e) {
             throw new ProofException("its proof is damaged: " + e.getMessage());
         }
+    }
+
+    /** A receipt has the format of its event's entry. */
+    private static BatchFormat takeFormat(ObjectNode json) {
+        String name = json.path("format").asText();
+        ProofException.require(name.matches(KIND + "[0-9]{1,9}"), "it is not a receipt or an export");
+        json.remove("format");
+        return Stream.of(BatchFormat.values()).filter(format -> name.equals(KIND + format.number())).findFirst()
+                .orElseThrow(() -> new ProofException(
+                        "the receipt " + Formats.unreadable(name.substring(KIND.length()), BatchFormat.V2.number())));
+    }
+
+    private static byte[] bytes(ObjectNode json, String name) {
+        return json.has(name + "_base64")
+                ? base64(json, name + "_base64")
+                : text(json, name + "_text").getBytes(StandardCharsets.UTF_8);
     }
 
     private static ObjectNode parse(byte[] bytes) {

@@ -39,8 +39,10 @@ class MutationTest {
             world.add(shard,
                     world.eventBatch(world.acme, "acme", "konto-ü", 1, Event.binary("b", "", new byte[]{-1, 0})));
         }
-        Entry entry = world.append("account", 1, Event.json("a", "Invoiced", "\"Łódź\""), Event.json("c", "", "1"));
-        receipt = ReceiptJson.encode(Receipt.of(entry, 1, world.checkpoint(entry), world.evidence()));
+        world.appendInFormat1("account", 1, Event.json("old", "", "0"));
+        Entry entry = world.append("account", 2, Event.json("a", "Invoiced", "\"Łódź\"").withMetadata("{\"by\": 7}"),
+                Event.json("c", "", "1"));
+        receipt = ReceiptJson.encode(Receipt.of(entry, 2, world.checkpoint(entry), world.evidence()));
     }
 
     /** Flips a bit, drops or adds a byte, or cuts the rest off, somewhere in a range. */

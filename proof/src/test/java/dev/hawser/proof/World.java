@@ -16,10 +16,12 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SaltedEvent;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Ballot;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A made-up cluster of eight nodes whose keys the test holds, with one tenant on both of its shards. */
 final class World {
@@ -121,6 +124,14 @@ final class World {
     EventBatch eventBatch(Id128 id, String tenant, String stream, long firstVersion, Event... events) {
         return new EventBatch(firstVersion, 1_700_000_000_000L,
                 new UnsequencedAppend(id, tenant, stream, Id128.random(random), List.of(events)));
+    }
+
+    /** An append as release 0.1.0 stored it. */
+    Entry appendInFormat1(String stream, long firstVersion, Event... events) {
+        Id128 salt = Id128.random(random);
+        return add(BOTH.shardOf(stream), new EventBatch(firstVersion, 1_700_000_000_000L, new UnsequencedAppend(
+                BatchFormat.V1, acme, "acme", stream,
+                Stream.of(events).map(event -> new SaltedEvent(salt, event)).toList())));
     }
 
     ControlEntry controlEntry(int shard, Configuration configuration, int leader, List<Integer> voters) {

@@ -42,6 +42,10 @@ public final class AppendCommand extends HawserCommand {
     @Option(names = "--type", paramLabel = "TYPE", preprocessor = AnyText.class, description = "The event's type (default: none).")
     String type = "";
 
+    @Option(names = "--metadata", paramLabel = "JSON", preprocessor = AnyText.class, description = "A JSON object of up to 16 KiB, kept with the event. A repeat may have other metadata.")
+    @Nullable
+    String metadata;
+
     @Option(names = "--expect", paramLabel = "V", description = "Append only if the stream is at version V; 0 is empty.")
     @Nullable
     Long expect;
@@ -58,7 +62,7 @@ public final class AppendCommand extends HawserCommand {
             throw CliException.usage("--expect must be a version, or 0 for an empty stream, not " + expect);
         }
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)))) {
-            Event event = event();
+            Event event = withMetadata(event());
             Reply.Appended done;
             try {
                 done = client.append(tenant, stream, Objects.requireNonNullElse(expect, Request.Append.ANY_VERSION),
@@ -73,6 +77,14 @@ public final class AppendCommand extends HawserCommand {
                             + EventText.quote(event.id()) + "}"
                     : (done.duplicate() ? "already there as version " : "version ") + done.version() + ", token "
                             + done.token());
+        }
+    }
+
+    private Event withMetadata(Event event) {
+        try {
+            return event.withMetadata(metadata);
+        } catch (IllegalArgumentException e) {
+            throw CliException.of(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
         }
     }
 

@@ -5,23 +5,30 @@ import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** An event on one line. {@code withOrigin} adds its tenant and stream, for output that mixes streams. */
 public final class EventText {
     private EventText() {}
 
-    /** Tab-separated, for people: version, id, type and data. */
+    /** Tab-separated, for people: version, id, type, data, and metadata if there is any. */
     public static String plain(StoredEvent stored, boolean withOrigin) {
         Event event = stored.event();
-        String text = WireReader.utf8(event.data());
-        String data = text == null
-                ? "(" + event.data().length + " bytes)"
-                : event.json() ? oneLine(text) : text.stripTrailing();
-        return Stream.concat(withOrigin ? Stream.of(stored.tenant(), stored.stream()) : Stream.of(),
-                Stream.of(Long.toString(stored.version()), event.id(), event.type(), data)).map(Terminal::printable)
-                .collect(Collectors.joining("\t"));
+        List<String> columns = new ArrayList<>(withOrigin ? List.of(stored.tenant(), stored.stream()) : List.of());
+        Collections.addAll(columns, Long.toString(stored.version()), event.id(), event.type(),
+                column(event.data(), event.json()));
+        if (event.hasMetadata()) {
+            columns.add(column(event.metadata(), true));
+        }
+        return columns.stream().map(Terminal::printable).collect(Collectors.joining("\t"));
+    }
+
+    private static String column(byte[] bytes, boolean json) {
+        String text = WireReader.utf8(bytes);
+        return text == null ? "(" + bytes.length + " bytes)" : json ? oneLine(text) : text.stripTrailing();
     }
 
     static String quote(String text) {

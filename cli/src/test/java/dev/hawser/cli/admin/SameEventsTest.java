@@ -57,7 +57,8 @@ class SameEventsTest {
     record Case(String stream, Event event, String outcome) {
         @Override
         public String toString() {
-            return "%.20s %.20s %.20s %.30s".formatted(stream, event.id(), event.type(), event.text());
+            return "%.20s %.20s %.20s %.30s".formatted(stream, event.id(), event.type(),
+                    event.hasMetadata() ? event.metadataText() : event.text());
         }
     }
 
@@ -79,6 +80,7 @@ class SameEventsTest {
     static void start(@TempDir Path dir) throws Exception {
         cluster = new OperatedCluster(dir, 1, 1, Map.of());
         WAYS.keySet().forEach(tenant -> cluster.ok("tenant create " + tenant));
+        cluster.ok("tenant create traced");
         profile = Profile.load(cluster.profile);
         client = HawserClient.connect(profile);
         http = JdkHttps.client(profile);
@@ -133,7 +135,33 @@ class SameEventsTest {
                 named("e", tooLong, "event type is longer than 256 bytes"), named("", "", "event id is empty"),
                 named("\uD83E", "", "event id is not valid Unicode"),
                 named("e", "\uDDFE", "event type is not valid Unicode")));
+        cases.addAll(metadataCases());
         return cases;
+    }
+
+    private static List<Case> metadataCases() {
+        List<Case> cases = new ArrayList<>();
+        Stream.of("{}", "{ \"b\" : 1.50,\r\n\t\"a\":\"é 🧾 \\ud800\",\"a\":[null] }", object(Limits.METADATA_BYTES),
+                "{\"a\":" + nested(JsonText.MAX_DEPTH - 1) + "}")
+                .forEach(json -> cases.add(metadata(json, 1, WRITTEN)));
+        Map.of("[]", "must be a JSON object.* an array", "\"{}\"", "must be a JSON object.* a string", " -1",
+                "must be a JSON object.* a number", "true", "must be a JSON object.* true", "{\"a\": NaN}",
+                "JSON has no number NaN", "{'a': 1}", "JSON quotes with", "{} {}", "not valid JSON|a second value", " ",
+                "empty|not valid JSON", "{\"a\":" + nested(JsonText.MAX_DEPTH) + "}", "at most 1000 levels",
+                object(Limits.METADATA_BYTES + 1), "metadata holds at most 16384 bytes")
+                .forEach((json, cause) -> cases.add(metadata(json, 1, cause)));
+        cases.add(metadata("{}", Limits.APPEND_BYTES - 2, WRITTEN));
+        cases.add(metadata("{}", Limits.APPEND_BYTES - 1, "at most 1048576 bytes of data and metadata"));
+        return cases;
+    }
+
+    private static Case metadata(String json, int dataBytes, String outcome) {
+        return new Case("s" + ++streams, Event.binary("e", "T", new byte[dataBytes]).withMetadata(json), outcome);
+    }
+
+    /** Mostly of letters that take two bytes. */
+    private static String object(int bytes) {
+        return "{\"a\":\"" + "é".repeat(bytes / 2 - 4) + "x".repeat(bytes % 2) + "\"}";
     }
 
     private static Case data(byte[] data, boolean json, String outcome) {
@@ -160,6 +188,7 @@ class SameEventsTest {
                         client.read(way, each.stream, ReadOptions.forward()).events().getFirst().event(), way);
                 String page = send(request(way, each.stream).GET()).body();
                 assertEquals(!each.event.json(), page.contains("\"data_base64\""), way);
+                assertEquals(each.event.hasMetadata(), page.contains("\"metadata\":" + each.event.metadataText()), way);
             }
         }
     }
@@ -184,6 +213,34 @@ class SameEventsTest {
     }
 
     @Test
+    void aRetryMayHaveOtherMetadataAndTheFirstIsShownEverywhere(@TempDir Path dir) throws Exception {
+        String first = "{ \"try\": 1.0 }";
+        Event event = Event.json("a", "", "1");
+        assertEquals(WRITTEN, byHttp("traced", "s", event.withMetadata(first)));
+        for (Way way : WAYS.values()) {
+            assertEquals(DUPLICATE, way.append("traced", "s", event.withMetadata("{\"try\": 2}")));
+            assertEquals(DUPLICATE, way.append("traced", "s", event));
+        }
+        assertEquals(1,
+                client.append("traced", "s", List.of(event, Event.json("b", "", "2").withMetadata("{}"))).written());
+        assertEquals(List.of("1\ta\t\t1\t" + first, "2\tb\t\t2\t{}"),
+                cluster.ok("read traced s").out().lines().toList());
+
+        cluster.ok("receipt traced s 1 --out " + dir.resolve("receipt"));
+        cluster.ok("export traced --out " + dir.resolve("export"));
+        HttpRequest.Builder feed = request("traced", "s");
+        feed.uri(feed.build().uri().resolve("../../feed"));
+        List<String> outputs = new ArrayList<>(List.of(send(feed).body()));
+        try (Stream<String> lines = http.send(feed.header("Accept", "text/event-stream").build(),
+                HttpResponse.BodyHandlers.ofLines()).body()) {
+            outputs.add(lines.filter(line -> line.contains("\"id\":\"a\"")).findFirst().orElseThrow());
+        }
+        Stream.of("read traced s --json", "read traced --json", "verify --events " + dir.resolve("receipt"),
+                "verify --events " + dir.resolve("export")).forEach(line -> outputs.add(cluster.ok(line).out()));
+        outputs.forEach(output -> assertTrue(output.contains("\"data\":1,\"metadata\":" + first + "}"), output));
+    }
+
+    @Test
     void inputInAnotherFormIsRefusedByItsName() throws Exception {
         String body = "{\"events\": [{\"data\": 1}]}";
         Map.of("compressed with gzip", gzip(body), "UTF-16, not UTF-8", body.getBytes(UTF_16LE))
@@ -204,6 +261,7 @@ class SameEventsTest {
     @Test
     void halfACharacterIsNotStoredAsAQuestionMark() {
         assertThrows(IllegalArgumentException.class, () -> Event.json("e", "", "\"\uD83E\""));
+        assertThrows(IllegalArgumentException.class, () -> Event.json("e", "", "1").withMetadata("{\"\uD83E\":1}"));
     }
 
     @Test
@@ -241,7 +299,8 @@ class SameEventsTest {
                 event.json()
                         ? event.data()
                         : Json.write(Base64.getEncoder().encodeToString(event.data())).getBytes(UTF_8));
-        body.writeBytes("}]}".getBytes(UTF_8));
+        body.writeBytes(
+                ((event.hasMetadata() ? ", \"metadata\": " + event.metadataText() : "") + "}]}").getBytes(UTF_8));
         return outcome(post(tenant, stream, body.toByteArray()));
     }
 
@@ -253,9 +312,13 @@ class SameEventsTest {
 
     private static String byCommand(String tenant, String stream, Event event) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        Main.run(new ByteArrayInputStream(event.data()), out, out, "append", "--json", "--profile=" + cluster.profile,
-                "--id=" + event.id(), "--type=" + event.type(), "--format=" + (event.json() ? "json" : "binary"), "--",
-                tenant, stream);
+        List<String> line = new ArrayList<>(List.of("append", "--json", "--profile=" + cluster.profile,
+                "--id=" + event.id(), "--type=" + event.type(), "--format=" + (event.json() ? "json" : "binary")));
+        if (event.hasMetadata()) {
+            line.add("--metadata=" + event.metadataText());
+        }
+        line.addAll(List.of("--", tenant, stream));
+        Main.run(new ByteArrayInputStream(event.data()), out, out, line.toArray(String[]::new));
         return outcome(out.toString(UTF_8), "error");
     }
 

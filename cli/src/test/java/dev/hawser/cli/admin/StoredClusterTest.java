@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
+import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
@@ -128,6 +129,42 @@ class StoredClusterTest {
         cluster.ok("tenant create initech");
     }
 
+    @Test
+    void itsEntriesMoveAndAreProvedBesideNewOnes() throws Exception {
+        cluster.start(NODES);
+        cluster.awaitAtRest();
+        Path acme = cluster.dir.resolve("acme.profile");
+        String metadata = "{\"by\":\"Łucja\"}";
+        Append old = appends().stream().filter(each -> each.tenant.equals("acme")).findFirst().orElseThrow();
+        assertEquals(old.token, append(acme, old.data, "acme account-7 --metadata {} --id " + old.id).json()
+                .path("token").asText());
+        assertEquals(0, append(acme, "5", "acme account-7 --expect 4 --metadata " + metadata).exit());
+
+        cluster.ok("node add --host 127.0.0.1 --zone z --port " + Ports.freeBase(1) + " --out " + cluster.bundle(5));
+        cluster.start(5);
+        cluster.ok("node remove 4");
+        cluster.stop(4);
+        cluster.awaitAtRest();
+        JsonNode events = cluster.ok("read acme account-7 --json --node 5").json().path("events");
+        assertEquals(List.of(5, List.of(metadata)),
+                List.of(events.size(), events.findValues("metadata").stream().map(JsonNode::toString).toList()));
+        assertAllNumbersAt(5);
+
+        Path file = dir.resolve("proof");
+        for (int version : new int[]{4, 5}) {
+            cluster.ok("receipt acme account-7 " + version + " --out " + file + version);
+            assertEquals(version, verify(file.toString() + version).path("version").asInt());
+            assertTrue(
+                    Files.readString(Path.of(file.toString() + version)).contains("hawser-receipt-" + (version - 3)));
+        }
+        cluster.ok("export acme --out " + file);
+        assertTrue(cluster.ok("verify --events " + file).out().contains("\"metadata\":" + metadata));
+        cluster.stop(2, 3, 5);
+        for (int node : new int[]{2, 5}) {
+            assertEquals(2112, verify("--data " + data(node)).path("events").asInt());
+        }
+    }
+
     /** Its certificates have random serial numbers, and its roots may not sign a revocation list. */
     @Test
     void itsCertificatesAreRefusedOverHttpsOnceTheirNodeIsRemoved() throws Exception {
@@ -220,8 +257,8 @@ class StoredClusterTest {
     void aNewerReceiptOrExportIsRefused() throws IOException {
         Path newer = dir.resolve("newer");
         ObjectNode receipt = (ObjectNode) Json.MAPPER.readTree(STORED.resolve("founded.receipt").toFile());
-        Files.writeString(newer, receipt.put("format", "hawser-receipt-2").toString());
-        cluster.refused("verify " + newer, "the receipt " + NEWER);
+        Files.writeString(newer, receipt.put("format", "hawser-receipt-3").toString());
+        cluster.refused("verify " + newer, "the receipt is in format 3, and this version of Hawser reads format 2");
 
         byte[] export = Files.readAllBytes(STORED.resolve("globex.export"));
         export["hawser-export-".length()] = '3';

@@ -22,7 +22,8 @@ public final class JsonText {
     /** Jackson's messages speak of its own settings, which a user cannot change. The first that matches is used. */
     private static final List<Map.Entry<Pattern, String>> WORDINGS = List.of(
             wording("Unexpected end-of-input.*", "it ends too early"),
-            wording("Document nesting depth.*", "an event's data may nest at most " + MAX_DEPTH + " levels deep"),
+            wording("Document nesting depth.*",
+                    "an event's data or metadata may nest at most " + MAX_DEPTH + " levels deep"),
             wording("Non-standard token '(.*?)'.*", "JSON has no number $1; write it as a string, or as null"),
             wording("Unrecognized token '(.*?)': was expecting.*",
                     "$1 is not a JSON value; text needs double quotes, and true, false and null are in lower case"),
@@ -84,6 +85,26 @@ public final class JsonText {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Why the bytes are not exactly one JSON object in UTF-8, as metadata must be, or null if they are. */
+    public static @Nullable String objectProblem(byte[] data) {
+        String problem = problem(data);
+        if (problem != null) {
+            return problem;
+        }
+        int first = 0;
+        while (data[first] <= ' ') {
+            first++;
+        }
+        return switch (data[first]) {
+            case '{' -> null;
+            case '[' -> "it is an array";
+            case '"' -> "it is a string";
+            case 't', 'f' -> "it is true or false";
+            case 'n' -> "it is null";
+            default -> "it is a number";
+        };
     }
 
     /** Returns false if there is none. */

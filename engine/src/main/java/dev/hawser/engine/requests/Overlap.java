@@ -123,10 +123,6 @@ final class Overlap {
     /** The events that follow the prefix, or null if there are none. */
     @Nullable
     UnsequencedAppend rest() {
-        List<Event> rest = unsequenced.events().subList(firstNew, unsequenced.events().size());
-        return rest.isEmpty()
-                ? null
-                : new UnsequencedAppend(unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream(),
-                        unsequenced.salt(), rest);
+        return firstNew == unsequenced.eventKeys().size() ? null : unsequenced.from(firstNew);
     }
 }

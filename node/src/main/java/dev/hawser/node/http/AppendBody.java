@@ -11,7 +11,7 @@ import java.util.UUID;
 /** The body of an append. */
 record AppendBody(long expectedVersion, List<Event> events) {
     private static final List<String> FIELDS = List.of("expected_version", "events");
-    private static final List<String> EVENT_FIELDS = List.of("id", "type", "data", "data_base64");
+    private static final List<String> EVENT_FIELDS = List.of("id", "type", "data", "data_base64", "metadata");
 
     static AppendBody parse(byte[] bytes) {
         return BodyReader.read(bytes, AppendBody::read);
@@ -39,12 +39,14 @@ record AppendBody(long expectedVersion, List<Event> events) {
         String type = "";
         byte[] json = null;
         byte[] binary = null;
+        byte[] metadata = {};
         BodyReader.Fields fields = body.object("an event", EVENT_FIELDS);
         for (String field = fields.next(); field != null; field = fields.next()) {
             switch (field) {
                 case "id" -> id = body.isNull() ? null : body.string(field);
                 case "type" -> type = body.isNull() ? "" : body.string(field);
                 case "data" -> json = body.rawValue();
+                case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);
                 default -> binary = body.isNull() ? null : base64(body, body.string(field));
             }
         }
@@ -55,7 +57,7 @@ record AppendBody(long expectedVersion, List<Event> events) {
         if (data == null) {
             throw body.refuse("an event needs data (any JSON value) or data_base64");
         }
-        return new Event(id != null ? id : UUID.randomUUID().toString(), type, data, json != null);
+        return new Event(id != null ? id : UUID.randomUUID().toString(), type, data, json != null, metadata);
     }
 
     private static byte[] base64(BodyReader body, String text) {

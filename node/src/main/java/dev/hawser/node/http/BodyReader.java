@@ -136,6 +136,12 @@ final class BodyReader {
         return Arrays.copyOfRange(bytes, start + from, start + (int) parser.currentLocation().getByteOffset());
     }
 
+    /** As {@link #rawValue}, for one that must be an object. */
+    byte[] rawObject(String what) throws IOException {
+        require(parser.hasToken(JsonToken.START_OBJECT), what, "a JSON object");
+        return rawValue();
+    }
+
     Problem refuse(String cause) {
         return Problem.badRequest(JsonText.place(parser.currentTokenLocation()) + cause);
     }

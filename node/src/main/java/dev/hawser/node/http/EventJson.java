@@ -127,18 +127,25 @@ public final class EventJson {
         json.writeStringField("id", event.id());
         json.writeStringField("type", event.type());
         json.writeStringField("time", Instant.ofEpochMilli(stored.timeMillis()).toString());
-        // The flag is only the writer's claim: nodes do not parse what comes to the client port.
-        if (event.json() && JsonText.problem(event.data()) == null) {
-            json.writeFieldName("data");
-            json.writeRawValue("");
-            raw(breaks.applyTo(event.data()));
-        } else {
-            byte[] base64 = Base64.getEncoder().encode(event.data());
-            json.writeFieldName("data_base64");
-            json.writeRawUTF8String(base64, 0, base64.length);
+        // That either is JSON is only the writer's claim: nodes do not parse what comes to the client port.
+        payload("data", event.data(), event.json() && JsonText.problem(event.data()) == null, breaks);
+        if (event.hasMetadata()) {
+            payload("metadata", event.metadata(), JsonText.objectProblem(event.metadata()) == null, breaks);
         }
         json.writeEndObject();
         return this;
+    }
+
+    private void payload(String field, byte[] bytes, boolean isJson, Breaks breaks) throws IOException {
+        if (isJson) {
+            json.writeFieldName(field);
+            json.writeRawValue("");
+            raw(breaks.applyTo(bytes));
+        } else {
+            byte[] base64 = Base64.getEncoder().encode(bytes);
+            json.writeFieldName(field + "_base64");
+            json.writeRawUTF8String(base64, 0, base64.length);
+        }
     }
 
     /** The generator takes raw text only as characters. */

@@ -18,6 +18,18 @@ class EventJsonTest {
         assertTrue(text(events, EventJson.Breaks.DATA_LINES).endsWith(":\ndata: [1,\ndata: \t2\ndata: ]\ndata: }"));
     }
 
+    @Test
+    void metadataCannotEndALineOrAddAField() {
+        assertTrue(withMetadata("{\n}").endsWith("\"metadata\":{\ndata: }}"));
+        assertTrue(withMetadata("{},\"version\":9").endsWith("\"metadata_base64\":\"e30sInZlcnNpb24iOjk=\"}"));
+        assertTrue(withMetadata("[]").endsWith("\"metadata_base64\":\"W10=\"}"));
+    }
+
+    private static String withMetadata(String metadata) {
+        return text(List.of(new StoredEvent("t", "s", 1, 1, 0, Event.json("e", "", "1").withMetadata(metadata))),
+                EventJson.Breaks.DATA_LINES);
+    }
+
     private static StoredEvent stored(long millis, String json) {
         return new StoredEvent("t", "s", 1, 1, millis, Event.json("é\"", "", json));
     }

@@ -8,8 +8,11 @@ public enum Domain {
     // @formatter:off
     GENESIS("hw1.genesis"),
     ORIGIN("hw1.origin"),
-    EVENT("hw1.event"),
-    BODY("hw1.body"),
+    EVENT("hw2.event"),
+    BODY("hw2.body"),
+    EVENT_V1("hw1.event"),
+    BODY_V1("hw1.body"),
+    SALT("hw2.salt"),
     CONTROL("hw1.control"),
     OWNER("hw1.owner"),
     ENTRY("hw1.entry"),

@@ -54,7 +54,7 @@ public final class Block {
         root = new MerkleTree(hashes).root();
     }
 
-    /** Of batches that this node has made, and so hashed already. */
+    /** Of batches that this node has made, and so hashed already. Others read it only if all are of format 2. */
     public static Block of(Hash cluster, List<Entry> entries) {
         int count = entries.size();
         long[] rows = new long[count * WORDS];
@@ -82,7 +82,7 @@ public final class Block {
             rows[row + INDEX] = entry.index();
             rows[row + FIRST_VERSION] = eventBatch.firstVersion();
             rows[row + KEYS_END] = key;
-            rows[row + NAMES_AT] = out.size() - unsequenced.encodedBytes() + 2L * Long.BYTES;
+            rows[row + NAMES_AT] = out.size() - unsequenced.encodedBytes() + BatchLayout.NAMES_AT;
             rows[row + TENANT] = unsequenced.tenantId().high();
             rows[row + TENANT + 1] = unsequenced.tenantId().low();
             rows[row + STREAM_KEY] = unsequenced.streamKey().high();

@@ -18,6 +18,7 @@ public sealed interface Body permits EventBatch, ControlEntry {
     void write(WireWriter out);
 
     static Body read(WireReader in) {
-        return in.bool() ? ControlEntry.read(in) : EventBatch.read(in);
+        int kind = in.u8();
+        return kind == ControlEntry.KIND ? ControlEntry.read(in) : EventBatch.read(BatchFormat.ofKind(kind), in);
     }
 }

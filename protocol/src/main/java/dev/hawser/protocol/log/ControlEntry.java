@@ -17,6 +17,9 @@ import dev.hawser.wire.WireWriter;
  */
 public record ControlEntry(Configuration configuration, long directoryVersion,
         ElectionCertificate proof) implements Body {
+    /** The first byte of its encoding. */
+    static final int KIND = 1;
+
     @Override
     public Hash digest() {
         WireWriter out = Domain.CONTROL.begin();
@@ -36,7 +39,7 @@ public record ControlEntry(Configuration configuration, long directoryVersion,
 
     @Override
     public void write(WireWriter out) {
-        configuration.write(out.bool(true));
+        configuration.write(out.u8(KIND));
         proof.write(out.number(directoryVersion));
     }
 

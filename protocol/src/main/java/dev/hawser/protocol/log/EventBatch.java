@@ -1,9 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.api.StoredEvent;
-import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -22,8 +20,7 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
 
     @Override
     public Hash digest() {
-        return Sha256.of(unsequenced.writeNames(Domain.BODY.begin().number(firstVersion).number(timeMillis))
-                .list(unsequenced.eventDigests(), Hash::write));
+        return unsequenced.digest(firstVersion, timeMillis);
     }
 
     @Override
@@ -38,13 +35,16 @@ public record EventBatch(long firstVersion, long timeMillis, UnsequencedAppend u
 
     @Override
     public void write(WireWriter out) {
-        unsequenced.write(out.bool(false).number(firstVersion).number(timeMillis));
+        unsequenced.write(out.u8(unsequenced.format().kind).number(firstVersion).number(timeMillis));
     }
 
-    static EventBatch read(WireReader in) {
-        EventBatch eventBatch = new EventBatch(in.number(), in.number(), UnsequencedAppend.read(in));
-        WireReader.require(eventBatch.firstVersion >= 1 && eventBatch.lastVersion() < WireReader.MAX_NUMBER,
-                "bad version");
+    static EventBatch read(BatchFormat format, WireReader in) {
+        EventBatch eventBatch = new EventBatch(in.number(), in.number(), UnsequencedAppend.read(format, in));
+        requireVersions(eventBatch.firstVersion, eventBatch.unsequenced.eventKeys().size());
         return eventBatch;
+    }
+
+    static void requireVersions(long firstVersion, int events) {
+        WireReader.require(firstVersion >= 1 && firstVersion + events - 1 < WireReader.MAX_NUMBER, "bad version");
     }
 }

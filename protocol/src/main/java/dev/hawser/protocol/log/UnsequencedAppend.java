@@ -1,14 +1,16 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.api.Event;
-import dev.hawser.api.Limits;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,73 +18,85 @@ import org.jspecify.annotations.Nullable;
  * since a replica only hashes, stores and forwards it; the events are decoded when somebody reads them.
  */
 public final class UnsequencedAppend {
-    private static final int ID_BYTES = 16;
     /** What an entry adds to its draft, roughly. */
     private static final int ENTRY_BYTES = 96;
     /** An event's digest and key take this much memory, however few bytes it has. */
     private static final int LEAST_EVENT_BYTES = 96;
 
+    private final BatchFormat format;
     private final byte[] encoded;
-    private final int namesEnd;
+    private final int headerEnd;
     private final int weight;
     private final Id128 tenantId;
     private final String tenant;
     private final String stream;
-    private final Id128 salt;
     private final List<Hash> eventDigests;
     private final Id128 streamKey;
     private final List<Id128> eventKeys;
     private volatile @Nullable List<Event> events;
 
-    public UnsequencedAppend(Id128 tenantId, String tenant, String stream, Id128 salt, List<Event> events) {
-        this(encode(tenantId, tenant, stream, salt, events));
+    /**
+     * A new append, in format 2.
+     *
+     * @param seed unpredictable, and used for nothing else. The events' salts come from it.
+     */
+    public UnsequencedAppend(Id128 tenantId, String tenant, String stream, Id128 seed, List<Event> events) {
+        this(BatchFormat.V2, tenantId, tenant, stream, salt(seed, events));
     }
 
-    private UnsequencedAppend(byte[] encoded) {
+    /** In format 1, the events must have one salt and no metadata. */
+    public UnsequencedAppend(BatchFormat format, Id128 tenantId, String tenant, String stream,
+            List<SaltedEvent> events) {
+        this(format, format.encode(tenantId, tenant, stream, events));
+    }
+
+    private UnsequencedAppend(BatchFormat format, byte[] encoded) {
+        this(format, encoded, BatchLayout.of(format, encoded));
+    }
+
+    private UnsequencedAppend(BatchFormat format, byte[] encoded, BatchLayout layout) {
+        this.format = format;
         this.encoded = encoded;
+        headerEnd = layout.headerEnd();
         WireReader in = new WireReader(encoded);
         tenantId = Id128.read(in);
         tenant = in.string();
         stream = in.string();
-        salt = Id128.read(in);
-        namesEnd = in.position();
-        streamKey = streamKey(tenantId, stream);
-        Hash[] digests = new Hash[in.smallNumber()];
+        streamKey = layout.streamKey(encoded, 0);
+        Hash[] digests = new Hash[layout.events()];
         Id128[] keys = new Id128[digests.length];
         for (int i = 0; i < digests.length; i++) {
-            int start = in.position();
-            keys[i] = eventKey(streamKey, in.string());
-            in.string();
-            in.bool();
-            in.skipBytes();
-            digests[i] = eventDigest(salt, encoded, start, in.position() - start);
+            keys[i] = layout.eventKey(encoded, 0, streamKey, i);
+            digests[i] = layout.eventDigest(encoded, 0, i);
         }
         eventDigests = List.of(digests);
         eventKeys = List.of(keys);
         weight = ENTRY_BYTES + Math.max(encoded.length, LEAST_EVENT_BYTES * keys.length);
     }
 
-    private static byte[] encode(Id128 tenantId, String tenant, String stream, Id128 salt, List<Event> events) {
-        // The hashing scratch is free until this returns, and saves growing a buffer for each append.
-        WireWriter out = Sha256.scratch();
-        return salt.write(tenantId.write(out).string(tenant).string(stream)).list(events, Event::write).toBytes();
+    /** No salt gives away another. So only a lone event takes the seed itself, which saves a hash. */
+    private static List<SaltedEvent> salt(Id128 seed, List<Event> events) {
+        if (events.size() == 1) {
+            return List.of(new SaltedEvent(seed, events.get(0)));
+        }
+        List<SaltedEvent> salted = new ArrayList<>(events.size());
+        for (Event event : events) {
+            salted.add(
+                    new SaltedEvent(Id128.of(Sha256.of(seed.write(Domain.SALT.begin()).number(salted.size()))), event));
+        }
+        return salted;
     }
 
-    static UnsequencedAppend read(WireReader in) {
+    static UnsequencedAppend read(BatchFormat format, WireReader in) {
         int start = in.position();
-        in.skip(ID_BYTES);
-        in.skipBytes();
-        in.skipBytes();
-        in.skip(ID_BYTES);
-        int count = in.smallNumber();
-        WireReader.require(count >= 1 && count <= Limits.APPEND_EVENTS, "bad number of events");
-        for (int i = 0; i < count; i++) {
-            in.skipBytes();
-            in.skipBytes();
-            in.bool();
-            in.skipBytes();
-        }
-        return new UnsequencedAppend(in.copySince(start));
+        BatchLayout layout = new BatchLayout();
+        layout.read(format, in);
+        return new UnsequencedAppend(format, in.copySince(start), layout);
+    }
+
+    /** The same append without the events before {@code first}. */
+    public UnsequencedAppend from(int first) {
+        return new UnsequencedAppend(format, tenantId, tenant, stream, salted().subList(first, eventKeys.size()));
     }
 
     void write(WireWriter out) {
@@ -93,36 +107,21 @@ public final class UnsequencedAppend {
         return encoded.length;
     }
 
-    WireWriter writeNames(WireWriter out) {
-        return out.raw(encoded, 0, namesEnd);
+    Hash digest(long firstVersion, long timeMillis) {
+        return format.digest(firstVersion, timeMillis, encoded, 0, headerEnd, eventDigests);
     }
 
-    /** A stream's key in the index. It depends on the tenant's secret id, so nobody can aim for a collision. */
+    /** A stream's key in the index. */
     public static Id128 streamKey(Id128 tenantId, String stream) {
-        return Id128.of(Sha256.of(tenantId.write(Domain.STREAM_KEY.begin()).string(stream)));
-    }
-
-    /** The same, from the name's encoding. */
-    static Id128 streamKey(Id128 tenantId, byte[] bytes, int from, int to) {
-        return Id128.of(Sha256.of(tenantId.write(Domain.STREAM_KEY.begin()).raw(bytes, from, to - from)));
-    }
-
-    static Id128 eventKey(Id128 streamKey, byte[] bytes, int from, int to) {
-        return Id128.of(Sha256.of(streamKey.write(Domain.EVENT_KEY.begin()).raw(bytes, from, to - from)));
+        return BatchLayout.finishKey(BatchLayout.beginStreamKey(tenantId).string(stream));
     }
 
     public static Id128 eventKey(Id128 streamKey, String eventId) {
-        return Id128.of(Sha256.of(streamKey.write(Domain.EVENT_KEY.begin()).string(eventId)));
+        return BatchLayout.finishKey(BatchLayout.beginEventKey(streamKey).string(eventId));
     }
 
-    public static Hash eventDigest(Id128 salt, Event event) {
-        WireWriter out = new WireWriter();
-        event.write(out);
-        return eventDigest(salt, out.array(), 0, out.size());
-    }
-
-    static Hash eventDigest(Id128 salt, byte[] bytes, int from, int length) {
-        return Sha256.of(salt.write(Domain.EVENT.begin()), bytes, from, length);
+    public BatchFormat format() {
+        return format;
     }
 
     public Id128 tenantId() {
@@ -137,19 +136,22 @@ public final class UnsequencedAppend {
         return stream;
     }
 
-    public Id128 salt() {
-        return salt;
-    }
-
     public List<Event> events() {
         List<Event> decoded = events;
         if (decoded == null) {
-            WireReader in = new WireReader(encoded);
-            in.skip(namesEnd);
-            decoded = in.list(eventKeys.size(), Event::read);
+            BatchLayout layout = BatchLayout.of(format, encoded);
+            Event[] read = new Event[layout.events()];
+            Arrays.setAll(read, i -> layout.event(encoded, i));
+            decoded = List.of(read);
             events = decoded;
         }
         return decoded;
+    }
+
+    public List<SaltedEvent> salted() {
+        BatchLayout layout = BatchLayout.of(format, encoded);
+        return IntStream.range(0, layout.events())
+                .mapToObj(i -> new SaltedEvent(layout.salt(encoded, i), events().get(i))).toList();
     }
 
     public List<Hash> eventDigests() {

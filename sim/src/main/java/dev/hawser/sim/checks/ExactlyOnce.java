@@ -100,10 +100,11 @@ final class ExactlyOnce extends Check {
         History.Fact fact = committed.get(List.of(append.tenant(), append.stream(), last.id()));
         if (fact == null || !(fact.entry.body() instanceof EventBatch eventBatch)
                 || !fact.equals(entryOf(appended.token(), append.tenant()))
-                || appended.version() != eventBatch.firstVersion() + eventBatch.unsequenced().events().indexOf(last)) {
+                || appended.version() != eventBatch.firstVersion()
+                        + bare(eventBatch.unsequenced().events()).indexOf(last.withMetadata(null))) {
             throw violation(call + " gives " + Words.of(appended) + ", and the log has " + fact);
         }
-        boolean regrouped = !eventBatch.unsequenced().events().equals(append.events());
+        boolean regrouped = !bare(eventBatch.unsequenced().events()).equals(bare(append.events()));
         if (appended.duplicate()) {
             world.reach(regrouped ? Landmark.REGROUPED_DUPLICATE : Landmark.DUPLICATE, call.boot);
         } else {
@@ -125,11 +126,16 @@ final class ExactlyOnce extends Check {
         require(before == null || before == written, () -> call + " both writes and has a lasting conflict");
     }
 
+    /** Metadata is written with an event, and is no part of what makes a retry. */
+    private static List<Event> bare(List<Event> events) {
+        return events.stream().map(event -> event.withMetadata(null)).toList();
+    }
+
     /** Judges an append against its stream as it was at a version. */
     private Judgement judge(Request.Append append, long version) {
-        List<Event> stream = history.stream(append.tenant(), append.stream()).stream().limit(version)
-                .map(StoredEvent::event).toList();
-        List<Event> asked = append.events();
+        List<Event> stream = bare(history.stream(append.tenant(), append.stream()).stream().limit(version)
+                .map(StoredEvent::event).toList());
+        List<Event> asked = bare(append.events());
         List<String> ids = asked.stream().map(Event::id).toList();
         List<Event> stored = stream.stream().filter(event -> ids.contains(event.id())).toList();
         long expected = append.expectedVersion();

@@ -153,7 +153,11 @@ public final class Clients implements Watcher {
     private Event event(String id) {
         byte[] data = new byte[(int) dice.spread(8, largestEvent)];
         dice.nextBytes(data);
-        return Event.binary(id, "noted", data);
+        return withNewMetadata(Event.binary(id, "noted", data));
+    }
+
+    private Event withNewMetadata(Event event) {
+        return event.withMetadata(dice.oneIn(3) ? "{\"try\":" + dice.nextInt(1000) + "}" : null);
     }
 
     private Request repeat(Account account) {
@@ -186,6 +190,9 @@ public final class Clients implements Watcher {
         }
         for (int left = dice.among(0, 1, 2); left > 0; left--) {
             batch.add(event("e" + ++events));
+        }
+        if (dice.oneIn(3)) {
+            batch.replaceAll(this::withNewMetadata);
         }
         int place = dice.nextInt(batch.size());
         switch (dice.nextInt(16)) {

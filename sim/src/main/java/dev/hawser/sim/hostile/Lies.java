@@ -39,7 +39,7 @@ public final class Lies {
     private record Anatomy(List<String> names, List<Method> getters, Constructor<?> constructor) {}
 
     private static final Map<Class<?>, List<String>> NOT_RECORDS = Map.of(UnsequencedAppend.class,
-            List.of("tenantId", "tenant", "stream", "salt", "events"));
+            List.of("format", "tenantId", "tenant", "stream", "salted"));
     private static final Map<Class<?>, Anatomy> ANATOMIES = new ConcurrentHashMap<>();
 
     /** An entry's fields. Its hash is worked out from them. */

@@ -62,6 +62,10 @@ final class AppendRules {
                     slot.item, failed);
             return;
         }
+        if (slot.metadataWitness != null && writers.stream().flatMap(append -> append.items().stream())
+                .noneMatch(item -> item.equals(slot.item) && item.metadataSum() == slot.item.metadataSum())) {
+            violations.add(Rule.WRONG_METADATA, log.name, "version", version, slot.item, writers);
+        }
         // Attempts that share an event may group it with different others. One of them must explain where it is.
         List<Line.Append> fitting = writers.stream().filter(append -> append.expected() == Request.Append.ANY_VERSION
                 || append.expected() == version - append.items().indexOf(slot.item) - 1).toList();

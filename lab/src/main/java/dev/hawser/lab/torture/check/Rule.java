@@ -22,6 +22,7 @@ public enum Rule {
     MINORITY_ANSWERED("P5", "a cut-off minority answered for the log"),
     FAILED_BUT_SAVED("P5", "an append that was reported as failed is in its stream"),
     DOUBLED("P6", "an event was saved twice"),
+    WRONG_METADATA("P6", "an event's metadata is not that of the attempt that saved it"),
     FALSE_DUPLICATE("P6", "a first attempt was called a duplicate"),
     FALSE_CONFLICT("P6", "a conflict was reported that the log does not bear out"),
     CONDITION_IGNORED("P6", "an append was saved at another version than it expected"),

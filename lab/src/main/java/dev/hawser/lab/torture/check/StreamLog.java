@@ -12,12 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One stream, pieced together from every reply about it. Replies that cannot both be true are violations. */
 final class StreamLog {
     /** What is at one version, and the first reply that said so. */
     static final class Slot {
-        final Item item;
+        Item item;
+        /** A reply that gave the item's metadata too, which the answer to a repeat does not. */
+        @Nullable
+        Call metadataWitness;
         Call witness;
         boolean acknowledged;
         boolean read;
@@ -52,7 +56,10 @@ final class StreamLog {
             // Events that were already there may lie anywhere, so a duplicate gives the place of its last one only.
             List<Item> placed = append.duplicate() ? List.of(append.items().getLast()) : append.written();
             for (int i = 0; i < placed.size(); i++) {
-                place(append.version() - placed.size() + 1 + i, placed.get(i), append.call(), true);
+                Slot slot = place(append.version() - placed.size() + 1 + i, placed.get(i), append.call(), true);
+                if (!append.duplicate()) {
+                    fixMetadata(slot, placed.get(i), append.call());
+                }
             }
         } else if (append.call().failedWith(ErrorCode.VERSION_CONFLICT)) {
             timeline.add(append.version(), append.call());
@@ -62,11 +69,24 @@ final class StreamLog {
     void add(Seen event, Call call) {
         Slot slot = place(event.version(), event.item(), call, false);
         slot.read = true;
+        fixMetadata(slot, event.item(), call);
         if (event.index() != 0) {
             if (slot.index != 0 && slot.index != event.index()) {
                 violations.add(Rule.FORK, name, event, "was also at index", slot.index, call);
             }
             slot.index = event.index();
+        }
+    }
+
+    private void fixMetadata(Slot slot, Item item, Call call) {
+        if (!slot.item.equals(item)) {
+            return;
+        }
+        if (slot.metadataWitness == null) {
+            slot.item = item;
+            slot.metadataWitness = call;
+        } else if (slot.item.metadataSum() != item.metadataSum()) {
+            violations.add(Rule.WRONG_METADATA, name, slot.item, "for", slot.metadataWitness, "and", item, "for", call);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.lab.torture.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
@@ -106,6 +107,9 @@ final class HttpLinks implements AutoCloseable {
             } else {
                 fields.put("data_base64", event.data());
             }
+            if (event.hasMetadata()) {
+                fields.putRawValue("metadata", new RawValue(event.metadataText()));
+            }
         }
         return body.toString();
     }
@@ -125,10 +129,11 @@ final class HttpLinks implements AutoCloseable {
         for (JsonNode fields : body.path("events")) {
             String id = fields.path("id").asText();
             String type = fields.path("type").asText();
+            Event event = fields.has("data")
+                    ? Event.json(id, type, fields.path("data").toString())
+                    : Event.binary(id, type, fields.path("data_base64").binaryValue());
             events.add(new StoredEvent(read.tenant(), read.stream(), fields.path("version").asLong(), 0, 0,
-                    fields.has("data")
-                            ? Event.json(id, type, fields.path("data").toString())
-                            : Event.binary(id, type, fields.path("data_base64").binaryValue())));
+                    event.withMetadata(fields.has("metadata") ? fields.get("metadata").toString() : null)));
         }
         return new Reply.Page(events, body.path("next").asLong(), body.path("head").asLong(), token,
                 body.path("served_by").asInt());

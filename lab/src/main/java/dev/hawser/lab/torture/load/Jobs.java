@@ -53,9 +53,10 @@ final class Jobs {
             // On a busy stream the last append is often still in flight.
             Request.Append earlier = follow < 80 ? account.lastSent() : account.firstSaved();
             if (earlier != null) {
-                write(account, switch (random.nextInt(5)) {
+                write(account, switch (random.nextInt(6)) {
                     case 0 -> withOtherContent(earlier);
                     case 1, 2 -> regrouped(earlier, random);
+                    case 3 -> withOtherMetadata(earlier, random);
                     default -> earlier;
                 }, random);
             }
@@ -69,14 +70,24 @@ final class Jobs {
         for (int count = random.nextInt(8) == 0 ? 2 + random.nextInt(3) : 1; count > 0; count--) {
             String id = Integer.toString(caller.recorder.source(), 36) + "-" + serial.incrementAndGet();
             if (random.nextBoolean()) {
-                events.add(Event.json(id, "Counted", Long.toString(random.nextLong())));
+                events.add(Event.json(id, "Counted", Long.toString(random.nextLong())).withMetadata(metadata(random)));
             } else {
                 byte[] data = new byte[random.nextInt(random.nextInt(500) == 0 ? 100_000 : 1000)];
                 random.nextBytes(data);
-                events.add(Event.binary(id, "Stored", data));
+                events.add(Event.binary(id, "Stored", data).withMetadata(metadata(random)));
             }
         }
         return events;
+    }
+
+    /** It has no spacing, so that a JSON tree keeps it byte for byte. */
+    private static @Nullable String metadata(SplittableRandom random) {
+        return random.nextBoolean() ? null : "{\"trace\":\"é" + random.nextLong() + "\"}";
+    }
+
+    private static Request.Append withOtherMetadata(Request.Append append, SplittableRandom random) {
+        return new Request.Append(append.key(), append.tenant(), append.stream(), append.expectedVersion(),
+                append.events().stream().map(event -> event.withMetadata(metadata(random))).toList());
     }
 
     /** Some of the same events, as a restarted outbox sends them: often with new ones after, and rarely out of order. */

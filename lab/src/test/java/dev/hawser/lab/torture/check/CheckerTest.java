@@ -61,6 +61,15 @@ class CheckerTest {
                     fresh(30, "b"), fresh(40, "ba")),
             good("a refused append is repeated", failed(10, "a", "unavailable"), acked(20, "a", 1), fresh(30, "a")),
             good("a repeat gets the first result", failed(10, "a", "outcome_unknown"), duplicate(20, "a", 1)),
+            good("a repeat with other metadata gets the first result", failed(10, "a", "outcome_unknown"),
+                    withMetadata(duplicate(20, "a", 1)), fresh(30, "a"), export(40, S, "a")),
+            bad("a repeat's metadata replaces the first", Rule.WRONG_METADATA, withMetadata(acked(10, "a", 1)),
+                    duplicate(20, "a", 1), fresh(30, "a")),
+            bad("metadata is dropped", Rule.WRONG_METADATA, withMetadata(failed(10, "a", "outcome_unknown")),
+                    fresh(30, "a")),
+            bad("an export drops metadata", Rule.BAD_EXPORT, withMetadata(acked(10, "a", 1)), export(40, S, "a")),
+            bad("other metadata is called a conflict", Rule.FALSE_CONFLICT, acked(10, "a", 1),
+                    withMetadata(failed(20, "a", "id_conflict"))),
             good("a token read is older than the newest write", acked(10, "a", 1), acked(20, "b", 2),
                     withToken(30, "at-1", "a")),
             good("true conflicts", acked(10, "a", 1), conflict(20, "b", 0, 1), failed(30, "A", "id_conflict")),
@@ -288,7 +297,7 @@ class CheckerTest {
 
     /** An event is a letter; its capital has the same id and other content. */
     private static Item item(int letter) {
-        return new Item(Character.toString(Character.toLowerCase(letter)), letter);
+        return new Item(Character.toString(Character.toLowerCase(letter)), letter, 0);
     }
 
     private static List<Item> items(String letters) {
@@ -305,6 +314,13 @@ class CheckerTest {
 
     private static Line on(StreamName stream, Line.Append append) {
         return new Line.Append(append.call(), stream, ANY, append.items(), append.version(), false, 0, append.token());
+    }
+
+    private static Line withMetadata(Line line) {
+        Line.Append append = (Line.Append) line;
+        return new Line.Append(append.call(), S, ANY,
+                append.items().stream().map(item -> new Item(item.id(), item.sum(), 1)).toList(), append.version(),
+                append.duplicate(), 0, append.token());
     }
 
     private static Line duplicate(long at, String letters, long version) {
