@@ -4,7 +4,6 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
-import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * safe from any thread, see writes at once, and never return bytes that fail their check. A lookup that
  * meets index damage that cannot be mended throws {@link DamagedException} with index 0 and the store fails; opening it again rebuilds the index.
  */
-public interface Store extends AutoCloseable {
+public interface Store extends StoreReads, AutoCloseable {
     /** Whether writes can be made durable. */
     enum Health {
         OK,
@@ -91,22 +90,14 @@ public interface Store extends AutoCloseable {
     /** What is wrong, for an operator; empty when the health is OK. */
     String trouble();
 
-    /** The slot of an entry, committed or not, or null past the end of the log. Indexes count from 1. */
-    @Nullable
-    Slot slot(int shard, long index);
-
-    /** From committed entries only. */
-    Head head(int shard, Id128 streamKey);
-
-    /** The index of the committed entry that holds a version of a stream, or 0. */
-    long findVersion(int shard, Id128 streamKey, long version);
+    /**
+     * A reader of recent, short entries, which never waits for the disk. For anything else it throws
+     * {@link NotInMemoryException}. Its answers are the store's own, and are checked in the same way.
+     */
+    StoreReads inMemory();
 
     /** The index of the committed entry that holds an event id, or 0. An id that is new costs no disk read. */
     long findEvent(int shard, Id128 eventKey);
-
-    /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
-    @Nullable
-    Entry entry(int shard, long index);
 
     /** Reads the run that holds an entry, as {@link #entry} does. */
     @Nullable

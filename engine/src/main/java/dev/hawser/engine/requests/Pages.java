@@ -20,13 +20,14 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the replies to reads from committed entries. It may wait for the disk, so it never runs on the loop. */
+/** Builds the replies to reads from committed entries. It waits for the disk if its store does, so it never runs on the loop. */
 public final class Pages {
     static final Reply.Failure BAD_TOKEN = Reply.Failure.of(ErrorCode.BAD_TOKEN,
             "the token does not name a committed entry of this tenant in this cluster, or is in a newer format");
@@ -38,11 +39,11 @@ public final class Pages {
     private static final int SHORT_PAGE_EVENTS = 16;
 
     private final Loop loop;
-    private final Store store;
+    private final StoreReads store;
 
-    Pages(Loop loop) {
+    Pages(Loop loop, StoreReads store) {
         this.loop = loop;
-        store = loop.store;
+        this.store = store;
     }
 
     /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
@@ -70,7 +71,7 @@ public final class Pages {
     }
 
     /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
-    public static Entry entry(Store store, int shard, long index) {
+    public static Entry entry(StoreReads store, int shard, long index) {
         Entry entry = index == 0 ? null : store.entry(shard, index);
         if (entry == null) {
             throw new DamagedException(shard, 0);
@@ -88,12 +89,16 @@ public final class Pages {
 
     /** Whether the page will be long, and so must not hold up short reads. */
     boolean isScan(int shard, Request.Read read, Tenant tenant) {
-        if (read.limit() <= SHORT_PAGE_EVENTS) {
+        return isLongerThan(SHORT_PAGE_EVENTS, shard, read, tenant);
+    }
+
+    boolean isLongerThan(int events, int shard, Request.Read read, Tenant tenant) {
+        if (read.limit() <= events) {
             return false;
         }
         long head = store.head(shard, UnsequencedAppend.streamKey(tenant.id(), read.stream())).version();
         long first = firstVersion(read, head);
-        return (read.backward() ? first : head - first + 1) > SHORT_PAGE_EVENTS;
+        return (read.backward() ? first : head - first + 1) > events;
     }
 
     private static long firstVersion(Request.Read read, long head) {

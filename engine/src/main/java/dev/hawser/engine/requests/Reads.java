@@ -10,6 +10,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.storage.NotInMemoryException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class Reads {
     Reads(ShardSet set) {
         this.set = set;
         loop = set.loop;
-        pages = new Pages(loop);
+        pages = new Pages(loop, loop.store);
     }
 
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
@@ -41,15 +42,34 @@ final class Reads {
         if (own == null) {
             afterQuorumRead(shard, pending, serve);
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
-            serve.run();
+            Pages.serve(shard, set, pending, () -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
             whenCommitted(shard, pending, own.position().index(), 2 * loop.settings.failureNanos(), serve,
                     () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry"));
         }
     }
 
+    /** The usual read, of one event that was just written, is less work than handing it to another thread and back. */
+    private @Nullable Reply fromMemory(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant,
+            Token token, Runnable otherwise) {
+        Pages recent = new Pages(loop, loop.store.inMemory());
+        try {
+            if (hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
+                return recent.read(shard.id, read, tenant, token, pending);
+            }
+        } catch (NotInMemoryException older) {
+            // The same read begins again, where it may wait.
+        }
+        otherwise.run();
+        return null;
+    }
+
+    private static boolean hasFewReads(PendingRead pending) {
+        return pending.reservation.payersTotal(Resource.READS) <= FEW_READS;
+    }
+
     private void offload(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
-        if (pending.reservation.payersTotal(Resource.READS) <= FEW_READS) {
+        if (hasFewReads(pending)) {
             loop.platform.offload(false, () -> Pages.serve(shard, set, pending, build));
         } else {
             inTurn(shard, pending, build);

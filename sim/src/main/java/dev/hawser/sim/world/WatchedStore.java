@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreReads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -210,6 +211,14 @@ public final class WatchedStore implements Store {
     @Override
     public String trouble() {
         return store.trouble();
+    }
+
+    @Override
+    public StoreReads inMemory() {
+        if (readsFail) {
+            throw new InjectedError();
+        }
+        return store.inMemory();
     }
 
     @Override

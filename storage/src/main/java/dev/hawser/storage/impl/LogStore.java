@@ -11,6 +11,7 @@ import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
+import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.disk.Disk;
@@ -176,6 +177,11 @@ public final class LogStore implements Store {
     @Override
     public String trouble() {
         return state.trouble();
+    }
+
+    @Override
+    public StoreReads inMemory() {
+        return new MemoryReader(catalog, index, log.reader());
     }
 
     @Override

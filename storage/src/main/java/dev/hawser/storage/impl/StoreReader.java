@@ -1,5 +1,6 @@
 package dev.hawser.storage.impl;
 
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
@@ -74,15 +75,18 @@ final class StoreReader {
     /** Reads just this entry of its run. Decoding computes its hash, which must be the one indexed. */
     @Nullable
     Entry entry(int shard, long number) {
-        return this.<Entry>read(shard, number, location -> {
-            ByteBuffer bytes = log.part(location.address(), location.offset(), location.length());
-            try {
-                Entry entry = bytes == null ? null : Entry.read(catalog.cluster, new WireReader(bytes));
-                return entry != null && entry.position().equals(location.position()) ? entry : null;
-            } catch (MalformedException e) {
-                return null;
-            }
-        });
+        return this.<Entry>read(shard, number, location -> checked(catalog.cluster, location,
+                log.part(location.address(), location.offset(), location.length())));
+    }
+
+    /** Null unless the bytes are the entry that the index names. */
+    static @Nullable Entry checked(Hash cluster, Location location, @Nullable ByteBuffer bytes) {
+        try {
+            Entry entry = bytes == null ? null : Entry.read(cluster, new WireReader(bytes));
+            return entry != null && entry.position().equals(location.position()) ? entry : null;
+        } catch (MalformedException e) {
+            return null;
+        }
     }
 
     @Nullable

@@ -27,6 +27,16 @@ public final class Index {
         prepareSpare();
     }
 
+    private Index(List<Memtable> memtables) {
+        memtableRows = 0;
+        view = new View(memtables, List.of());
+    }
+
+    /** The newest rows, for one lookup that must touch no file. A row that it finds is the one that this would find. */
+    public Index inMemory() {
+        return new Index(view.memtables);
+    }
+
     public boolean hasRoomFor(BatchSummary batch) {
         return view.memtables.getFirst().fits(batch);
     }

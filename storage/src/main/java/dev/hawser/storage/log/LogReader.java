@@ -47,6 +47,12 @@ public final class LogReader {
         });
     }
 
+    /** As {@link #part}, if the record is still in the log's buffer. */
+    public @Nullable ByteBuffer partInMemory(long address, int skip, int length) {
+        byte[] bytes = buffer == null ? null : buffer.get(address, skip, length);
+        return bytes == null ? null : ByteBuffer.wrap(bytes);
+    }
+
     /** Part of a record, which the caller must check. */
     public @Nullable ByteBuffer part(long address, int skip, int length) {
         LogRecord patch = files.patches().find(address);

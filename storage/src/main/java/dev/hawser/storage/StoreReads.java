@@ -1,0 +1,21 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import org.jspecify.annotations.Nullable;
+
+/** What a page of a stream or a feed needs of a {@link Store}. Safe from any thread. */
+public interface StoreReads {
+    /** The slot of an entry, committed or not, or null past the end of the log. Indexes count from 1. */
+    Store.@Nullable Slot slot(int shard, long index);
+
+    /** From committed entries only. */
+    Store.Head head(int shard, Id128 streamKey);
+
+    /** The index of the committed entry that holds a version of a stream, or 0. */
+    long findVersion(int shard, Id128 streamKey, long version);
+
+    /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
+    @Nullable
+    Entry entry(int shard, long index);
+}

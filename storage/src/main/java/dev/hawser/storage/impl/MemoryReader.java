@@ -1,0 +1,68 @@
+package dev.hawser.storage.impl;
+
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.storage.NotInMemoryException;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreReads;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.Index;
+import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.LogReader;
+import org.jspecify.annotations.Nullable;
+
+/** See {@link Store#inMemory()}. Only the files can show that something is absent or damaged, so neither is said here. */
+record MemoryReader(Catalog catalog, Index index, LogReader log) implements StoreReads {
+    /** A longer entry takes longer to check than to hand to another thread. */
+    private static final int LONGEST_ENTRY_BYTES = 8 << 10;
+
+    @Override
+    public Store.Slot slot(int shard, long number) {
+        Location location = locate(shard, number);
+        return new Store.Slot(location.position(), location.owner());
+    }
+
+    @Override
+    public Store.Head head(int shard, Id128 streamKey) {
+        Store.Head head = index.inMemory().head(replica(shard).incarnation, streamKey);
+        require(head.index() != 0);
+        return head;
+    }
+
+    @Override
+    public long findVersion(int shard, Id128 streamKey, long version) {
+        long number = index.inMemory().findVersion(replica(shard).incarnation, streamKey, version);
+        require(number != 0);
+        return number;
+    }
+
+    @Override
+    public Entry entry(int shard, long number) {
+        Location location = locate(shard, number);
+        require(location.length() <= LONGEST_ENTRY_BYTES);
+        return found(StoreReader.checked(catalog.cluster, location,
+                log.partInMemory(location.address(), location.offset(), location.length())));
+    }
+
+    private Location locate(int shard, long number) {
+        return found(replica(shard).locate(number, index.inMemory()));
+    }
+
+    private StoredReplica replica(int shard) {
+        return found(catalog.replica(shard));
+    }
+
+    private static <T> T found(@Nullable T value) {
+        if (value == null) {
+            throw NotInMemoryException.INSTANCE;
+        }
+        return value;
+    }
+
+    private static void require(boolean found) {
+        if (!found) {
+            throw NotInMemoryException.INSTANCE;
+        }
+    }
+}
