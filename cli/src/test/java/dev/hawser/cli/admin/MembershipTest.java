@@ -86,7 +86,9 @@ class MembershipTest {
     void statusGivesTheCommandThatBringsAShardBack() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 2, Map.of()); var _ = new Traffic(cluster)) {
             cluster.stop(1, 2, 3, 4, 5);
-            cluster.start(1, 2, 3, 4);
+            cluster.start(3);
+            assertTrue(cluster.ok("status").out().contains("1 of 5 nodes answer"));
+            cluster.start(1, 2, 4);
             cluster.awaitSaying("no answer from node 5");
             cluster.refused("status --check", "`hawser node vouch 1 2 3 4`");
             assertTrue(cluster.ok("node vouch 1").err().contains("the node's own log"));
