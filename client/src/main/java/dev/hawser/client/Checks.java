@@ -19,7 +19,8 @@ final class Checks {
 
     private Checks() {}
 
-    static Reply.@Nullable Failure refusal(Request request) {
+    /** {@code parsed} says that the sender has itself parsed the events' JSON, as a node has that forwards HTTP. */
+    static Reply.@Nullable Failure refusal(Request request, boolean parsed) {
         if (request.key().length() > TEXT_CHARS) {
             return Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "the key is too long to be a Hawser key");
         }
@@ -34,7 +35,7 @@ final class Checks {
                 if (refusal != null) {
                     return refusal;
                 }
-                problem = jsonProblem(append.events());
+                problem = parsed ? null : jsonProblem(append.events());
             }
         } else if (request instanceof Request.Read read) {
             if (read.token() != null && read.token().length() > TEXT_CHARS) {

@@ -49,7 +49,7 @@ final class IoThreadGroup {
     }
 
     void send(Request request, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
-        Reply.Failure refusal = Checks.refusal(request);
+        Reply.Failure refusal = Checks.refusal(request, local != null);
         if (refusal != null) {
             onReply.accept(refusal);
             return;
