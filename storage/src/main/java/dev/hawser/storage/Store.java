@@ -4,6 +4,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -98,6 +99,10 @@ public interface Store extends StoreReads, AutoCloseable {
 
     /** The index of the committed entry that holds an event id, or 0. An id that is new costs no disk read. */
     long findEvent(int shard, Id128 eventKey);
+
+    /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
+    @Nullable
+    Entry entry(int shard, long index);
 
     /** Reads the run that holds an entry, as {@link #entry} does. */
     @Nullable

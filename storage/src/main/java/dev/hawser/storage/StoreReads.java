@@ -1,7 +1,7 @@
 package dev.hawser.storage;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import org.jspecify.annotations.Nullable;
 
 /** What a page of a stream or a feed needs of a {@link Store}. Safe from any thread. */
@@ -15,7 +15,7 @@ public interface StoreReads {
     /** The index of the committed entry that holds a version of a stream, or 0. */
     long findVersion(int shard, Id128 streamKey, long version);
 
-    /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
+    /** As {@link Store#entry}, but not decoded. It is valid only until this thread next reads an entry. */
     @Nullable
-    Entry entry(int shard, long index);
+    EntryView view(int shard, long index);
 }

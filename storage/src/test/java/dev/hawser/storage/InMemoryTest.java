@@ -31,7 +31,7 @@ class InMemoryTest {
             assertSame(reads -> reads.slot(0, last.index()));
             assertSame(reads -> reads.head(0, STREAM));
             assertSame(reads -> reads.findVersion(0, STREAM, last.index()));
-            assertSame(reads -> reads.entry(0, last.index()).position());
+            assertSame(reads -> reads.view(0, last.index()).position());
             node.settle();
         }
     }
@@ -44,7 +44,7 @@ class InMemoryTest {
         }
         assertMissing(reads -> reads.slot(0, 1));
         assertMissing(reads -> reads.findVersion(0, STREAM, 1));
-        assertMissing(reads -> reads.entry(0, 1));
+        assertMissing(reads -> reads.view(0, 1));
     }
 
     @Test
@@ -53,7 +53,7 @@ class InMemoryTest {
         node.settle();
         node.start();
         assertEquals(last, node.store.entry(0, 1).position());
-        assertMissing(reads -> reads.entry(0, 1));
+        assertMissing(reads -> reads.view(0, 1));
     }
 
     @Test
@@ -68,7 +68,7 @@ class InMemoryTest {
     @Test
     void aLongEntryIsLeftToAnotherThread() {
         append(9000);
-        assertMissing(reads -> reads.entry(0, 1));
+        assertMissing(reads -> reads.view(0, 1));
     }
 
     private void append(int bytes) {

@@ -1,5 +1,6 @@
 package dev.hawser.transport;
 
+import dev.hawser.wire.Scratch;
 import dev.hawser.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -30,7 +31,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected static final int BATCH_ITEMS = 512;
     private static final int FLUSH_BYTES = 1 << 20;
     private static final int KEPT_SCRATCH_BYTES = 4 << 20;
-    private static final ThreadLocal<WireWriter> SCRATCH = ThreadLocal.withInitial(WireWriter::new);
+    private static final Scratch<WireWriter> SCRATCH = new Scratch<>(WireWriter::new);
 
     protected final Channel channel;
     private final Queue<T> outbox = new ConcurrentLinkedQueue<>();
@@ -181,7 +182,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
 
     private static void trimScratch(WireWriter scratch) {
         if (scratch.array().length > KEPT_SCRATCH_BYTES) {
-            SCRATCH.remove();
+            SCRATCH.replace(new WireWriter());
         }
     }
 

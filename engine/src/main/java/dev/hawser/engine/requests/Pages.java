@@ -15,7 +15,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
@@ -71,20 +71,23 @@ public final class Pages {
     }
 
     /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
-    public static Entry entry(StoreReads store, int shard, long index) {
-        Entry entry = index == 0 ? null : store.entry(shard, index);
-        if (entry == null) {
-            throw new DamagedException(shard, 0);
-        }
-        return entry;
+    public static Entry entry(Store store, int shard, long index) {
+        return indexed(shard, index == 0 ? null : store.entry(shard, index));
+    }
+
+    private EntryView view(int shard, long index) {
+        return indexed(shard, index == 0 ? null : store.view(shard, index));
     }
 
     private Store.Slot slot(int shard, long index) {
-        Store.Slot slot = store.slot(shard, index);
-        if (slot == null) {
+        return indexed(shard, store.slot(shard, index));
+    }
+
+    private static <T> T indexed(int shard, @Nullable T found) {
+        if (found == null) {
             throw new DamagedException(shard, 0);
         }
-        return slot;
+        return found;
     }
 
     /** Whether the page will be long, and so must not hold up short reads. */
@@ -120,14 +123,12 @@ public final class Pages {
         while (version >= 1 && version <= head.version() && events.size() < read.limit() && bytes < Limits.PAGE_BYTES) {
             long index = version == head.version() ? head.index() : store.findVersion(shard, key, version);
             // Indexes are derived data: what they point at must itself say that it is what was asked for.
-            if (!(entry(store, shard, index).body() instanceof EventBatch eventBatch
-                    && eventBatch.unsequenced().streamKey().equals(key)
-                    && version >= eventBatch.firstVersion() && version <= eventBatch.lastVersion())) {
+            EntryView entry = view(shard, index);
+            if (!entry.tenantId().equals(tenant.id()) || !entry.stream().equals(read.stream()) || !entry.has(version)) {
                 throw new DamagedException(shard, 0);
             }
-            for (; version >= eventBatch.firstVersion() && version <= eventBatch.lastVersion()
-                    && events.size() < read.limit(); version += step) {
-                events.add(eventBatch.stored(version, index));
+            for (; entry.has(version) && events.size() < read.limit(); version += step) {
+                events.add(entry.stored(version));
                 bytes += 64 + events.getLast().event().size();
                 memory += Footprint.of(events.getLast());
             }
@@ -191,13 +192,12 @@ public final class Pages {
             // A reader can stop after one of its entries, and another page can end just before one.
             addAnchor(anchors, shard.id, through);
             anchors.add(slot.position().anchor());
-            if (entry(store, shard.id, through + 1).body() instanceof EventBatch eventBatch) {
-                bytes += eventBatch.weight();
-                if (isPartOf(eventBatch.unsequenced(), feed, tenant)) {
-                    for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-                        events.add(eventBatch.stored(version, through + 1));
-                        memory += Footprint.of(events.getLast());
-                    }
+            EntryView entry = view(shard.id, through + 1);
+            bytes += entry.weight();
+            if (isPartOf(entry, feed, tenant)) {
+                for (long version = entry.firstVersion(); entry.has(version); version++) {
+                    events.add(entry.stored(version));
+                    memory += Footprint.of(events.getLast());
                 }
             }
             if (!pending.mayKeep(memory + (long) Footprint.ANCHOR_BYTES * anchors.size())) {
@@ -211,9 +211,9 @@ public final class Pages {
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */
-    private boolean isPartOf(UnsequencedAppend unsequenced, Request.Feed feed, @Nullable Tenant tenant) {
-        return (tenant == null || unsequenced.tenantId().equals(tenant.id()))
-                && loop.directory.belongs(feed.shard(), unsequenced)
-                && (feed.stream() == null || feed.stream().equals(unsequenced.stream()));
+    private boolean isPartOf(EntryView entry, Request.Feed feed, @Nullable Tenant tenant) {
+        return (tenant == null || entry.tenantId().equals(tenant.id()))
+                && loop.directory.belongs(feed.shard(), entry.tenantId(), entry.tenant(), entry.stream())
+                && (feed.stream() == null || feed.stream().equals(entry.stream()));
     }
 }

@@ -49,7 +49,7 @@ public final class EventJson {
     private record Piece(int from, int to, int bytes) {
         ByteBuffer encode(Each each) {
             // Leaves room for base64, or for cursors.
-            ByteArrayOutputStream out = new ByteArrayOutputStream(bytes + bytes / 3);
+            Output out = new Output(bytes + bytes / 3);
             try (JsonGenerator generator = JsonWriting.generator(out)) {
                 EventJson json = new EventJson(generator, out);
                 for (int i = from; i < to; i++) {
@@ -58,12 +58,24 @@ public final class EventJson {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            return ByteBuffer.wrap(out.toByteArray());
+            return out.written();
+        }
+    }
+
+    private static final class Output extends ByteArrayOutputStream {
+        Output(int capacity) {
+            super(capacity);
+        }
+
+        /** Not a copy. */
+        ByteBuffer written() {
+            return ByteBuffer.wrap(buf, 0, count);
         }
     }
 
     private final JsonGenerator json;
     private final ByteArrayOutputStream out;
+    private byte[] base64 = {};
 
     private EventJson(JsonGenerator json, ByteArrayOutputStream out) {
         this.json = json;
@@ -142,9 +154,12 @@ public final class EventJson {
             json.writeRawValue("");
             raw(breaks.applyTo(bytes));
         } else {
-            byte[] base64 = Base64.getEncoder().encode(bytes);
+            int length = 4 * Math.ceilDiv(bytes.length, 3);
+            if (base64.length < length) {
+                base64 = new byte[length];
+            }
             json.writeFieldName(field + "_base64");
-            json.writeRawUTF8String(base64, 0, base64.length);
+            json.writeRawUTF8String(base64, 0, Base64.getEncoder().encode(bytes, base64));
         }
     }
 

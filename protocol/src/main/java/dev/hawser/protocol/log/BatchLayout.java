@@ -128,17 +128,17 @@ final class BatchLayout {
     }
 
     Id128 salt(byte[] encoded, int event) {
-        return Id128.read(readerAt(encoded, event, SALT));
+        return Id128.read(readerAt(encoded, 0, event, SALT));
     }
 
-    Event event(byte[] encoded, int event) {
-        WireReader in = readerAt(encoded, event, ID);
+    Event event(byte[] bytes, int base, int event) {
+        WireReader in = readerAt(bytes, base, event, ID);
         return format == BatchFormat.V1 ? Event.readWithoutMetadata(in) : Event.read(in);
     }
 
-    private WireReader readerAt(byte[] encoded, int event, int mark) {
-        WireReader in = new WireReader(encoded);
-        in.skip(marks[event * MARKS + mark]);
+    private WireReader readerAt(byte[] bytes, int base, int event, int mark) {
+        WireReader in = new WireReader(bytes);
+        in.skip(base + marks[event * MARKS + mark]);
         return in;
     }
 }

@@ -71,7 +71,11 @@ public final class UnsequencedAppend {
         }
         eventDigests = List.of(digests);
         eventKeys = List.of(keys);
-        weight = ENTRY_BYTES + Math.max(encoded.length, LEAST_EVENT_BYTES * keys.length);
+        weight = weight(encoded.length, keys.length);
+    }
+
+    static int weight(int encodedBytes, int events) {
+        return ENTRY_BYTES + Math.max(encodedBytes, LEAST_EVENT_BYTES * events);
     }
 
     /** No salt gives away another. So only a lone event takes the seed itself, which saves a hash. */
@@ -141,7 +145,7 @@ public final class UnsequencedAppend {
         if (decoded == null) {
             BatchLayout layout = BatchLayout.of(format, encoded);
             Event[] read = new Event[layout.events()];
-            Arrays.setAll(read, i -> layout.event(encoded, i));
+            Arrays.setAll(read, i -> layout.event(encoded, 0, i));
             decoded = List.of(read);
             events = decoded;
         }

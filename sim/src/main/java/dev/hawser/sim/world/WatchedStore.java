@@ -5,6 +5,7 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -242,6 +243,11 @@ public final class WatchedStore implements Store {
     @Override
     public long findEvent(int shard, Id128 eventKey) {
         return store.findEvent(shard, eventKey);
+    }
+
+    @Override
+    public @Nullable EntryView view(int shard, long index) {
+        return store.view(shard, index);
     }
 
     @Override

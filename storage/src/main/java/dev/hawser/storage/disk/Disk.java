@@ -64,7 +64,12 @@ public interface Disk extends Closeable {
     /**
      * For the many small reads of a large file, which must not hold up its writes. Bytes past the end read as zeros.
      */
-    byte[] readPart(String name, long offset, int length) throws IOException;
+    default byte[] readPart(String name, long offset, int length) throws IOException {
+        return readPart(name, offset, new byte[length], length);
+    }
+
+    /** The same, into the start of an array, which it returns. */
+    byte[] readPart(String name, long offset, byte[] into, int length) throws IOException;
 
     Mapping map(String name) throws IOException;
 

@@ -100,8 +100,8 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public byte[] readPart(String name, long offset, int length) throws IOException {
-        return parts.read(name, offset, length);
+    public byte[] readPart(String name, long offset, byte[] into, int length) throws IOException {
+        return parts.read(name, offset, into, length);
     }
 
     private FileChannel channel(String name, Access access, OpenOption... options) throws IOException {

@@ -56,7 +56,7 @@ final class PartReader {
         this.folder = folder;
     }
 
-    byte[] read(String name, long offset, int length) throws IOException {
+    byte[] read(String name, long offset, byte[] into, int length) throws IOException {
         OpenFile file = files.get(name);
         if (file == null || !file.retain()) {
             file = open(name);
@@ -74,7 +74,8 @@ final class PartReader {
                     throw new IOException("cannot read " + folder.resolve(name));
                 }
             }
-            return bytes.toArray(ValueLayout.JAVA_BYTE);
+            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, 0, into, 0, length);
+            return into;
         } finally {
             file.release();
         }

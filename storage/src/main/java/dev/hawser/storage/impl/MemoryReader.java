@@ -1,7 +1,7 @@
 package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.storage.NotInMemoryException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
@@ -38,11 +38,12 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
     }
 
     @Override
-    public Entry entry(int shard, long number) {
+    public EntryView view(int shard, long number) {
         Location location = locate(shard, number);
         require(location.length() <= LONGEST_ENTRY_BYTES);
-        return found(StoreReader.checked(catalog.cluster, location,
-                log.partInMemory(location.address(), location.offset(), location.length())));
+        byte[] bytes = StoreReader.bufferFor(location);
+        require(log.partInMemory(location.address(), location.offset(), bytes, location.length()));
+        return found(StoreReader.checkedView(catalog.cluster, location, bytes));
     }
 
     private Location locate(int shard, long number) {

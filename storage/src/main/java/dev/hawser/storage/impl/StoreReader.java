@@ -2,7 +2,9 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
@@ -16,14 +18,19 @@ import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.Scratch;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The store's read side, which is safe from any thread. */
 final class StoreReader {
+    private static final Scratch<byte[]> ENTRY = new Scratch<>(() -> new byte[0]);
+
     private final Catalog catalog;
     private final Index index;
     private final LogReader log;
@@ -75,15 +82,43 @@ final class StoreReader {
     /** Reads just this entry of its run. Decoding computes its hash, which must be the one indexed. */
     @Nullable
     Entry entry(int shard, long number) {
-        return this.<Entry>read(shard, number, location -> checked(catalog.cluster, location,
-                log.part(location.address(), location.offset(), location.length())));
+        return this.<Entry>readPart(shard, number,
+                (location, bytes) -> checked(location, Entry::position, () -> Entry.read(catalog.cluster,
+                        new WireReader(ByteBuffer.wrap(bytes, 0, location.length())))));
     }
 
-    /** Null unless the bytes are the entry that the index names. */
-    static @Nullable Entry checked(Hash cluster, Location location, @Nullable ByteBuffer bytes) {
+    @Nullable
+    EntryView view(int shard, long number) {
+        return this.<EntryView>readPart(shard, number,
+                (location, bytes) -> checkedView(catalog.cluster, location, bytes));
+    }
+
+    private <T> @Nullable T readPart(int shard, long number, BiFunction<Location, byte[], @Nullable T> check) {
+        return this.<T>read(shard, number, location -> {
+            byte[] bytes = bufferFor(location);
+            return log.part(location.address(), location.offset(), bytes, location.length())
+                    ? check.apply(location, bytes)
+                    : null;
+        });
+    }
+
+    /** This thread's buffer, with room for the entry. */
+    static byte[] bufferFor(Location location) {
+        byte[] bytes = ENTRY.get();
+        return bytes.length >= location.length()
+                ? bytes
+                : ENTRY.replace(new byte[location.length() + location.length() / 4]);
+    }
+
+    static @Nullable EntryView checkedView(Hash cluster, Location location, byte[] bytes) {
+        return checked(location, EntryView::position, () -> new EntryView(cluster, bytes, location.length()));
+    }
+
+    /** Null unless what is decoded is the entry that the index names. */
+    private static <T> @Nullable T checked(Location location, Function<T, Position> positionOf, Supplier<T> decode) {
         try {
-            Entry entry = bytes == null ? null : Entry.read(cluster, new WireReader(bytes));
-            return entry != null && entry.position().equals(location.position()) ? entry : null;
+            T entry = decode.get();
+            return positionOf.apply(entry).equals(location.position()) ? entry : null;
         } catch (MalformedException e) {
             return null;
         }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one log: whose they are, and which holds an address. Finding them changes nothing on the disk. */
@@ -153,12 +154,12 @@ public final class LogFiles {
         return fileHeader;
     }
 
-    /** Reads part of the record at an address, unchecked. Returns null if the files do not have it. */
-    byte @Nullable [] read(long address, int skip, int length) {
+    /** Reads part of the record at an address, unchecked, as {@link TailBuffer#get} does. Null if the files do not have it. */
+    byte @Nullable [] read(long address, int skip, int length, IntFunction<byte[]> arrays) {
         while (true) {
             Segment segment = segmentAt(address);
             try {
-                return segment == null ? null : read(segment, address, skip, length);
+                return segment == null ? null : read(segment, address, skip, length, arrays);
             } catch (IOException e) {
                 if (Objects.equals(segment, segmentAt(address))) {
                     return null;
@@ -168,13 +169,14 @@ public final class LogFiles {
         }
     }
 
-    private byte @Nullable [] read(Segment segment, long address, int skip, int length) throws IOException {
+    private byte @Nullable [] read(Segment segment, long address, int skip, int length, IntFunction<byte[]> arrays)
+            throws IOException {
         long offset = offset(segment, address);
         if (segment.isCompacted()) {
             CompactedTable table = CompactedTable.of(disk, segment);
             offset = table == null ? -1 : table.find(address);
         }
         boolean inFile = offset >= 0 && offset + skip + length <= segment.fileBytes();
-        return inFile ? disk.readPart(segment.name(), offset + skip, length) : null;
+        return inFile ? disk.readPart(segment.name(), offset + skip, arrays.apply(length), length) : null;
     }
 }

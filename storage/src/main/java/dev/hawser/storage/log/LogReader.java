@@ -2,12 +2,13 @@ package dev.hawser.storage.log;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records by address, from any thread: from a patch, from memory, or from the files. */
 public final class LogReader {
     private interface Source {
-        byte @Nullable [] read(long address, int skip, int length);
+        byte @Nullable [] read(long address, int skip, int length, IntFunction<byte[]> arrays);
     }
 
     private final LogFiles files;
@@ -38,31 +39,27 @@ public final class LogReader {
     }
 
     private static @Nullable LogRecord read(long address, Source source) {
-        byte[] header = source.read(address, 0, LogRecord.HEADER_BYTES);
+        byte[] header = source.read(address, 0, LogRecord.HEADER_BYTES, byte[]::new);
         int length = header == null ? -1 : LogRecord.declaredLength(ByteBuffer.wrap(header));
-        byte[] stored = length < 0 ? null : source.read(address, 0, length);
+        byte[] stored = length < 0 ? null : source.read(address, 0, length, byte[]::new);
         return stored == null ? null : SharedEnd.parse(address, ByteBuffer.wrap(stored), (distance, bytes) -> {
-            byte[] end = source.read(address - distance, 0, bytes);
+            byte[] end = source.read(address - distance, 0, bytes, byte[]::new);
             return end == null ? null : ByteBuffer.wrap(end);
         });
     }
 
-    /** As {@link #part}, if the record is still in the log's buffer. */
-    public @Nullable ByteBuffer partInMemory(long address, int skip, int length) {
-        byte[] bytes = buffer == null ? null : buffer.get(address, skip, length);
-        return bytes == null ? null : ByteBuffer.wrap(bytes);
+    /** As {@link #part}, but only from the log's buffer. */
+    public boolean partInMemory(long address, int skip, byte[] into, int length) {
+        return buffer != null && buffer.get(address, skip, length, size -> into) != null;
     }
 
-    /** Part of a record, which the caller must check. */
-    public @Nullable ByteBuffer part(long address, int skip, int length) {
+    /** Puts part of a record at the start of {@code into}, or returns false if it is gone. The caller must check it. */
+    public boolean part(long address, int skip, byte[] into, int length) {
         LogRecord patch = files.patches().find(address);
         if (patch != null && skip + length <= patch.length()) {
-            return patch.bytes().slice(skip, length);
+            patch.bytes().get(skip, into, 0, length);
+            return true;
         }
-        byte[] bytes = buffer == null ? null : buffer.get(address, skip, length);
-        if (bytes == null) {
-            bytes = files.read(address, skip, length);
-        }
-        return bytes == null ? null : ByteBuffer.wrap(bytes);
+        return partInMemory(address, skip, into, length) || files.read(address, skip, length, size -> into) != null;
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +56,17 @@ final class TailBuffer {
         return chunk;
     }
 
-    /** Any thread. Returns null if the record at {@code address} has left memory, in which case it is durable. */
-    byte @Nullable [] get(long address, int skip, int length) {
+    /**
+     * Any thread. Returns null if the record at {@code address} has left memory, in which case it is durable.
+     *
+     * @param arrays gives the array to fill, of at least that length
+     */
+    byte @Nullable [] get(long address, int skip, int length, IntFunction<byte[]> arrays) {
         long first = address / chunkBytes;
         if (address < start || !chunks.containsKey(first)) {
             return null;
         }
-        byte[] bytes = new byte[length];
+        byte[] bytes = arrays.apply(length);
         for (int done = 0; done < length;) {
             long at = address + skip + done;
             ByteBuffer chunk = chunks.get(at / chunkBytes);

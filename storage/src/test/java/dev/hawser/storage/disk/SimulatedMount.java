@@ -41,8 +41,9 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
     }
 
     @Override
-    public byte[] readPart(String name, long offset, int length) throws IOException {
-        return WholeFiles.read(this, name, offset, length);
+    public byte[] readPart(String name, long offset, byte[] into, int length) throws IOException {
+        System.arraycopy(WholeFiles.read(this, name, offset, length), 0, into, 0, length);
+        return into;
     }
 
     @Override
