@@ -174,8 +174,9 @@ final class ElectionTimer {
         boolean prompt = peers.prompt(host.self());
         int rank = prompt ? 0 : configuration.members().size();
         for (int node : configuration.joint()
-                ? Configuration.nodesOf(configuration.incoming(), configuration.voters())
-                : configuration.voters()) {
+                ? Configuration.nodesOf(LeaderOrder.of(replica.shard, configuration.incoming(), peers),
+                        configuration.voters())
+                : LeaderOrder.of(replica.shard, configuration.voters(), peers)) {
             if (node == host.self()) {
                 break;
             }

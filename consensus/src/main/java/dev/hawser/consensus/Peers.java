@@ -26,6 +26,9 @@ public interface Peers {
     /** Whether the node's loop keeps to its timers, or at least as well as this one's. */
     boolean hasTimeToSpare(int node);
 
+    /** How many leaders the node asks its replica sets to have, or 0 if it is silent. See {@link LeaderOrder}. */
+    int leadersWanted(int node);
+
     /** Whether the node says that it leads the shard. */
     boolean leads(int node, int shard);
 

@@ -182,6 +182,11 @@ final class Progress {
         return matched;
     }
 
+    /** Whether the member gets entries as they are sealed, and waits for none from the store. */
+    boolean isStreaming() {
+        return sent == log.lastIndex() && !loading;
+    }
+
     /** Holds the newest configuration, and nearly all that is committed. */
     boolean isNear() {
         return matched >= log.activeConfiguration().index() && matched + NEAR_ENTRIES >= log.committedIndex();

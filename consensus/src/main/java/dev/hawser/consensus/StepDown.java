@@ -61,7 +61,8 @@ final class StepDown {
         boolean slow = isOutdone(host.peers()::prompt) || cannotServe();
         if (successor == 0) {
             int chosen = chooseSuccessor(slow);
-            if (chosen != 0 && host.mayStartBackgroundChange()) {
+            // A slow leader's appends are late until it has gone, so its shards leave together, in the same flushes.
+            if (chosen != 0 && (slow || host.mayStartBackgroundChange())) {
                 handOverAt = host.now();
                 leader.startHandOver(chosen);
             }
@@ -83,7 +84,8 @@ final class StepDown {
     /** Returns 0 to stay. */
     private int chooseSuccessor(boolean slow) {
         Configuration configuration = replica.log.configuration();
-        List<Integer> preferred = configuration.joint() ? configuration.incoming() : configuration.voters();
+        List<Integer> preferred = LeaderOrder.of(replica.shard,
+                configuration.joint() ? configuration.incoming() : configuration.voters(), host.peers());
         if ((preferred.getFirst() == host.self() && !slow) || !leader.isReady()
                 || !replica.log.configurationIsCommitted()) {
             return 0;
@@ -93,9 +95,8 @@ final class StepDown {
                 || (ConfChangeSchedule.isMoving(replica) && !leaving)) {
             return 0;
         }
-        // A node that has just restarted is catching up on cold code, and the work of leading would swamp it.
         Peers peers = host.peers();
-        if (!leaving && (!peers.hasTimeToSpare(preferred.getFirst()) || peers.probePending(preferred.getFirst()))) {
+        if (!leaving && !canTakeOverAtOnce(preferred.getFirst())) {
             return 0;
         }
         int chosen = firstFit(leaving ? preferred : preferred.subList(0, 1), peers::prompt);
@@ -106,6 +107,17 @@ final class StepDown {
             return firstFit(preferred, _ -> true);
         }
         return cannotServe() ? firstFit(preferred, peers::serving) : 0;
+    }
+
+    /**
+     * A node that has just come back is catching up, perhaps on cold code. The work of leading would swamp it, and the
+     * shard's appends would wait for its turn in the catch-up.
+     */
+    private boolean canTakeOverAtOnce(int node) {
+        Peers peers = host.peers();
+        Progress progress = leader.progress(node);
+        return progress != null && progress.isStreaming() && peers.keepsUp(node) && peers.hasTimeToSpare(node)
+                && !peers.probePending(node);
     }
 
     private int firstFit(List<Integer> nodes, IntPredicate wanted) {

@@ -64,13 +64,13 @@ final class DutyCycle {
         if (failureDetector.takeNews() || loop.now() - tickAt >= 0) {
             long failure = loop.settings.failureNanos();
             long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - lingerUntil), 0, failure);
-            tickAt = loop.now() + failure / (ticker.tick(late) ? 60 : 12);
+            tickAt = loop.now() + failure / (ticker.tick(late) || failureDetector.anyOverdue() ? 60 : 12);
         }
         boolean waitingForRoom = catchUp.pump(failureDetector, linger.load() < 0.5);
         loop.runDeferred();
         long gather = linger.lingerNanos();
         // A node that has not spoken since its last turn is late already.
-        awaitingSync = loop.settings.syncBeforeSend() && gather > 0 && !awaitingSync;
+        awaitingSync = linger.syncsFirst() && gather > 0 && !awaitingSync;
         if (!awaitingSync) {
             flusher.sealAndSend();
         }

@@ -125,7 +125,8 @@ public final class Engine {
         long failure = loop.settings.failureNanos();
         boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < failure;
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
-        failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, shards.led(), shards.timers);
+        int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
+        failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, leaders, shards.led(), shards.timers);
         shards.waits.tick();
         shards.host.blocks().tick();
         boolean due = shards.timers.tick();
@@ -134,7 +135,7 @@ public final class Engine {
         sync.tick();
         directoryWriter.tick();
         endorser.review();
-        linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED) + flusher.statementsSealed(), loop.now());
+        linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), flusher.statementsSealed(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** The last few seconds of one wait, sampled once a heartbeat. */
 final class Delays {
+    private static final int NEWEST = 12;
+
     private final long[] samples = new long[32];
     private int next;
 
@@ -11,8 +13,18 @@ final class Delays {
     long add(long nanos) {
         samples[next] = nanos;
         next = (next + 1) % samples.length;
-        long[] sorted = samples.clone();
-        Arrays.sort(sorted);
-        return sorted[sorted.length * 3 / 4];
+        return upperQuartile(samples.clone());
+    }
+
+    /** The same of the newest samples only. It rises three times sooner, and also by chance. */
+    long lately() {
+        long[] newest = new long[NEWEST];
+        Arrays.setAll(newest, age -> samples[Math.floorMod(next - 1 - age, samples.length)]);
+        return upperQuartile(newest);
+    }
+
+    private static long upperQuartile(long[] values) {
+        Arrays.sort(values);
+        return values[values.length * 3 / 4];
     }
 }

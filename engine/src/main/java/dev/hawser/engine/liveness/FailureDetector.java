@@ -54,6 +54,7 @@ public final class FailureDetector {
     private boolean congestion;
     private boolean swamped;
     private boolean anyDiskFull;
+    private boolean anyOverdue;
 
     public FailureDetector(Loop loop, long boot) {
         this.loop = loop;
@@ -65,7 +66,7 @@ public final class FailureDetector {
         sampledAt = viewedAt;
         slowNodeDetector = new SlowNodeDetector(loop.settings, viewedAt);
         clientAccess = new ClientAccess(loop);
-        own = new Heartbeat(boot, true, false, false, false, false, 0, 0, true, ProbeResult.NONE, 0, 0, 0,
+        own = new Heartbeat(boot, true, false, false, false, false, 0, 0, 0, true, ProbeResult.NONE, 0, 0, 0,
                 Heartbeat.UNREACHABLE_HOPS, new BitSet());
     }
 
@@ -76,8 +77,8 @@ public final class FailureDetector {
         boolean moving = now - viewedAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
         return new Heartbeat(boot, said.healthy() && moving, said.diskFull(), clientAccess.standsAside(),
-                said.congested(),
-                said.lagging(), said.delay(), said.lateness(), isRecent(last, now) || of(to) != null,
+                said.congested(), said.lagging(), said.delay(), said.lateness(), said.leadersWanted(),
+                isRecent(last, now) || of(to) != null,
                 clientAccess.foundAt(to), now, last == null ? 0 : last.heartbeat.sentAt() + (now - last.at),
                 directoryVersion, moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode();
     }
@@ -93,7 +94,11 @@ public final class FailureDetector {
             Heard before = heard.get(from.node());
             Delays roundTrips = before == null ? new Delays() : before.roundTrips;
             long roundTrip = heartbeat.echo() == 0 ? 0 : Math.clamp(now - heartbeat.echo(), 0, LONGEST_DELAY_NANOS);
-            heard.put(from.node(), new Heard(heartbeat, now, roundTrips, roundTrips.add(roundTrip)));
+            // Heartbeats that were held up by one pause arrive together, and count as one.
+            boolean bunched = before != null && now - before.at < loop.settings.failureNanos() / 24;
+            // A few samples are noisy, so they count for half: only a link that is far too slow shows early.
+            long usual = bunched ? before.usualRoundTrip : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
+            heard.put(from.node(), new Heard(heartbeat, now, roundTrips, usual));
             if (before == null || before.heartbeat.healthy() != heartbeat.healthy()) {
                 alert();
             }
@@ -129,29 +134,32 @@ public final class FailureDetector {
     }
 
     private boolean isRecent(@Nullable Heard last, long now) {
-        return last != null && now - last.at < loop.settings.failureNanos();
+        return last != null && now - last.at < loop.settings.silenceNanos();
     }
 
     /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
-    public void look(boolean healthy, boolean queueing, long syncWait, long late, BitSet led, Affected affected) {
+    public void look(boolean healthy, boolean queueing, long syncWait, long late, int leadersWanted, BitSet led,
+            Affected affected) {
         long now = loop.now();
-        if (now - viewedAt > loop.settings.failureNanos() / 2) {
+        if (now - viewedAt > loop.settings.silenceNanos() / 2) {
             // This node was itself paused, so the silence says nothing yet about the others.
             excusedUntil = now + loop.settings.failureNanos() / 3;
         }
-        if (now - viewedAt > loop.settings.failureNanos()) {
+        if (now - viewedAt > loop.settings.silenceNanos()) {
             heartbeatsStaleUntil = now + loop.settings.failureNanos() * 3 / 2;
         }
         viewedAt = now;
         @Nullable
         Heartbeat[] next = new Heartbeat[loop.directory.topology().nodes().size() + 1];
         int hops = led.get(Shards.ordinal(Shards.DIRECTORY)) ? 0 : Heartbeat.UNREACHABLE_HOPS;
+        anyOverdue = false;
         for (Map.Entry<Integer, Heard> entry : heard.entrySet()) {
             int node = entry.getKey();
             Heartbeat heartbeat = entry.getValue().heartbeat;
             if (isRecent(entry.getValue(), now) || (now - excusedUntil < 0 && of(node) != null)) {
                 next = node < next.length ? next : Arrays.copyOf(next, node + 1);
                 next[node] = heartbeat;
+                anyOverdue |= now - entry.getValue().at > loop.settings.silenceNanos() * 3 / 4;
                 hops = heartbeat.hearsYou() ? Math.min(hops, heartbeat.directoryHops() + 1) : hops;
             }
         }
@@ -159,7 +167,7 @@ public final class FailureDetector {
         boolean diskFull = loop.store.health() == Store.Health.FULL;
         boolean standsAside = clientAccess.review(next);
         boolean changed = own.healthy() != healthy || own.diskFull() != diskFull || own.standsAside() != standsAside
-                || own.lagging() != lagging || next.length != view.length;
+                || own.lagging() != lagging || own.leadersWanted() != leadersWanted || next.length != view.length;
         for (int node = 0; node < next.length && !changed; node++) {
             Heartbeat was = view[node];
             Heartbeat is = next[node];
@@ -178,9 +186,8 @@ public final class FailureDetector {
             congestedUntil = now + loop.settings.failureNanos();
         }
         own = new Heartbeat(boot, healthy, diskFull, standsAside, congestedUntil - now > 0, lagging,
-                slowNodeDetector.delay(),
-                latenesses.add(late), true, ProbeResult.NONE, 0, 0,
-                0, mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
+                slowNodeDetector.delay(), latenesses.add(late), leadersWanted, true, ProbeResult.NONE, 0, 0, 0,
+                mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
         congestion = own.congested() || !peers(Heartbeat::congested).isEmpty();
         anyDiskFull = diskFull || !peers(Heartbeat::diskFull).isEmpty();
         swamped = !led.isEmpty() && writesPileUp(syncWait);
@@ -265,6 +272,11 @@ public final class FailureDetector {
             }
         }
         return nodes;
+    }
+
+    /** Whether a peer is about to be given up as silent, so that the view should be renewed soon. */
+    public boolean anyOverdue() {
+        return anyOverdue;
     }
 
     /** Whether this node or a peer has work queueing. */

@@ -25,7 +25,7 @@ final class SlowNodeDetector {
         long failureNanos = settings.failureNanos();
         // A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay.
         harmless = Math.max(failureNanos / 60, 8 * 1000 * settings.maxLingerMicros());
-        newsNanos = failureNanos;
+        newsNanos = failureNanos / 2;
         backoff = new Backoff(settings, now);
         keptUpAt = now;
     }

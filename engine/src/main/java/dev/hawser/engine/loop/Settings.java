@@ -6,19 +6,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * One node's tuning. No setting weakens a promise.
  *
- * @param failureMillis how long a silent node or a stuck disk is waited for
+ * @param failureMillis how long a stuck loop or disk is waited for, and the unit of every other timer
+ * @param silenceMillis how long a node whose heartbeats have stopped is waited for
  * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
  * @param tailBytes the heap that one peer's uncommitted entries may take
  * @param maxLingerMicros the longest pause between flushes
  * @param busyRate the entries a second at which that pause is reached
  * @param syncBeforeSend whether a flush syncs first and then seals and sends, so that one frame carries both entries
- *     and acks.
- *        Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
+ *     and acks. Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
+ * @param leaderRate the 2 KB entries a second that this node can lead with time to spare; 0 asks that all members lead
  */
-public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes, long tailBytes,
-        long maxLingerMicros,
-        long busyRate, boolean syncBeforeSend) {
+public record Settings(int node, long failureMillis, long silenceMillis, long repairGraceMillis, long queueBytes,
+        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
@@ -33,12 +33,15 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
         if (cores >= 2) {
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
             long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
-            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes, 1200, busyRate, false);
+            return new Settings(node, failureMillis, failureMillis * 2 / 3, repairGraceMillis, queueBytes, tailBytes,
+                    1200, busyRate, false, 0);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
-        return new Settings(node, failureMillis, repairGraceMillis, Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes,
-                lingerMicros, (long) (500 * cores) + 1, true);
+        // Its heartbeats share that core with all its other work, so its peers get the whole timeout too.
+        return new Settings(node, failureMillis, failureMillis, repairGraceMillis,
+                Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true,
+                0);
     }
 
     public long heartbeatMillis() {
@@ -48,6 +51,10 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     /** At 32 bytes each. For a large node, about as many as its peers make in 40 s at full load. */
     public int rememberedSignatures() {
         return Math.clamp(queueBytes / 256, SealChecker.FEW_SIGNATURES, 1 << 17);
+    }
+
+    public long silenceNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(silenceMillis);
     }
 
     public long failureNanos() {

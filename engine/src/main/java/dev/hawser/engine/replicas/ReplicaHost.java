@@ -10,6 +10,7 @@ import dev.hawser.engine.flow.CampaignWindow;
 import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
+import dev.hawser.engine.liveness.LeaderDemand;
 import dev.hawser.engine.liveness.ProbeResult;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
@@ -36,12 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
     private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
-    /** A node that lags is handing its shards over, and their appends are slow until it has. */
-    private static final long LAGGING_BACKGROUND_CHANGE_NANOS = BACKGROUND_CHANGE_NANOS / 8;
     /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
     private static final int YIELDING = 8;
     private static final int BACKGROUND_CHANGES_AT_ONCE = 16;
 
+    public final LeaderDemand leaderDemand;
     final CampaignWindow campaigns;
     final ConcurrencyLimit concurrencyLimit;
 
@@ -60,6 +60,7 @@ public final class ReplicaHost implements Host, Peers {
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
         this.linger = linger;
+        leaderDemand = new LeaderDemand(loop.settings, loop.now());
         copiedAt = loop.now();
         concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
@@ -156,6 +157,10 @@ public final class ReplicaHost implements Host, Peers {
     public void append(Block block, int entry, BlockSeal seal) {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, 1);
         loop.counters.add(Counters.Kind.BYTES_STORED, block.end(entry) - block.start(entry));
+        leaderDemand.stored(block.end(entry) - block.start(entry));
+        if (entry == 0 && seal.onRoot().node() != self()) {
+            linger.tookBlock();
+        }
         loop.store.append(block, entry, seal);
     }
 
@@ -220,8 +225,7 @@ public final class ReplicaHost implements Host, Peers {
         long waited = Math.min(loop.now() - nextBackgroundChangeAt,
                 BACKGROUND_CHANGES_AT_ONCE * BACKGROUND_CHANGE_NANOS);
         if (waited >= 0) {
-            nextBackgroundChangeAt = loop.now() - waited
-                    + (prompt(self()) ? BACKGROUND_CHANGE_NANOS : LAGGING_BACKGROUND_CHANGE_NANOS);
+            nextBackgroundChangeAt = loop.now() - waited + BACKGROUND_CHANGE_NANOS;
         }
         return waited >= 0;
     }
@@ -278,6 +282,12 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean hasTimeToSpare(int node) {
         return failureDetector.hasTimeToSpare(node);
+    }
+
+    @Override
+    public int leadersWanted(int node) {
+        Heartbeat heartbeat = failureDetector.of(node);
+        return heartbeat == null ? 0 : heartbeat.leadersWanted();
     }
 
     @Override

@@ -14,12 +14,20 @@ import dev.hawser.engine.loop.Settings;
  * @param skewed whether clocks run at different rates
  * @param busy whether nodes gather between flushes, as they do under load
  * @param guardedLinks whether links refuse retired keys, as TLS does; without it the gate stands alone
+ * @param leaderRate the entries a second for which a replica set takes another leader; with 0 all its members lead
  */
 public record Shape(int nodes, int replicas, int shards, long linkNanos, long syncNanos, int roomFrames,
-        long repairGraceMillis, boolean skewed, boolean busy, boolean guardedLinks) {
+        long repairGraceMillis, boolean skewed, boolean busy, boolean guardedLinks, long leaderRate) {
 
     /** About 500 entries, so that a catch-up meets it. */
     private static final int TAIL_BYTES = 128 << 10;
+
+    /** Each shard is led by its first member. */
+    public Shape(int nodes, int replicas, int shards, long linkNanos, long syncNanos, int roomFrames,
+            long repairGraceMillis, boolean skewed, boolean busy, boolean guardedLinks) {
+        this(nodes, replicas, shards, linkNanos, syncNanos, roomFrames, repairGraceMillis, skewed, busy, guardedLinks,
+                0);
+    }
 
     /** Quiet hardware, for scripted tests. */
     public static Shape plain(int nodes, int replicas, int shards) {
@@ -32,11 +40,17 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
         return new Shape(replicas + dice.among(0, 0, 1, 1, 2, 4), replicas, dice.among(1, 1, 2, 2, 3, 6, 12),
                 dice.spread(50 * MICRO, 10 * MILLI), dice.spread(50 * MICRO, 10 * MILLI), dice.among(2, 8, 64),
                 dice.oneIn(5) ? 1500 : Settings.DEFAULT_REPAIR_GRACE_MILLIS, dice.oneIn(2), dice.oneIn(4),
-                dice.oneIn(2));
+                dice.oneIn(2), dice.among(0, 0, 3, 10, 30, 100_000));
+    }
+
+    public Shape withLeaderRate(long rate) {
+        return new Shape(nodes, replicas, shards, linkNanos, syncNanos, roomFrames, repairGraceMillis, skewed, busy,
+                guardedLinks, rate);
     }
 
     Settings settings(int node) {
-        return new Settings(node, Settings.DEFAULT_FAILURE_MILLIS, repairGraceMillis, 3 << 20, TAIL_BYTES, 2500,
-                busy ? 10 : 100_000, node % 2 == 0);
+        long failure = Settings.DEFAULT_FAILURE_MILLIS;
+        return new Settings(node, failure, leaderRate == 0 ? failure * 2 / 3 : failure, repairGraceMillis, 3 << 20,
+                TAIL_BYTES, 2500, busy ? 10 : 100_000, node % 2 == 0, leaderRate);
     }
 }

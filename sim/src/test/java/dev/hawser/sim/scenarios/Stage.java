@@ -146,7 +146,9 @@ final class Stage {
         settle();
         commit();
         settle();
-        until("A leads", () -> replica(a).takesProposals());
+        if (world.shape.leaderRate() == 0) {
+            until("A leads", () -> replica(a).takesProposals());
+        }
         script.accept(this);
         if (recovers) {
             dams.forEach(Dam::remove);
