@@ -119,9 +119,7 @@ public final class BenchCommand extends HawserCommand {
             long now = Instant.now().getEpochSecond();
             LoadOptions.check("--start-at", (double) startAt, now, now + DAY_SECONDS);
         }
-        long chosenSeed = seed != null
-                ? seed
-                : startAt != null ? startAt : new SecureRandom().nextInt(Integer.MAX_VALUE);
+        long chosenSeed = seed != null ? seed : Measurement.Run.seed(startAt);
         return new Measurement.Run(load.describe(workload), via.name().toLowerCase(Locale.ROOT), chosenSeed,
                 mine.count(),
                 seconds, warmUpSeconds, timeout * 1000.0, startAt);

@@ -1,5 +1,9 @@
 package dev.hawser.lab.bench;
 
+import dev.hawser.cli.support.CliException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +24,30 @@ record Measurement(Run run, int part, List<Latencies> appends, List<Latencies> r
         double generatorCores, @Nullable ServerUse server, Audit.@Nullable Outcome audit) {
 
     record Run(String load, String via, long seed, int parts, double seconds, double warmupSeconds, double timeoutMs,
-            @Nullable Long startAt) {}
+            @Nullable Long startAt) {
+        /** A new seed, or for parts that start together the same one. */
+        static long seed(@Nullable Long startAt) {
+            return startAt != null ? startAt : new SecureRandom().nextInt(Integer.MAX_VALUE);
+        }
 
-    /** What the nodes did during the run. {@code cores} is the CPU time that they used each second. */
-    record ServerUse(long elections, double cores) {}
+        /** How long until the warm-up is to start. It fails if that time has passed. */
+        Duration untilStart() {
+            Duration wait = startAt == null
+                    ? Duration.ZERO
+                    : Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
+            if (wait.isNegative()) {
+                throw CliException.failed("this part was ready " + wait.negated().toMillis()
+                        + " ms after --start-at; give a later time");
+            }
+            return wait;
+        }
+    }
+
+    /**
+     * What the nodes did during the run.
+     *
+     * @param elections null for a {@link Peer}
+     * @param cores the CPU time that they used each second
+     */
+    record ServerUse(@Nullable Long elections, double cores) {}
 }

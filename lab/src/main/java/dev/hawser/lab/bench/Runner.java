@@ -2,7 +2,6 @@ package dev.hawser.lab.bench;
 
 import dev.hawser.cli.support.CliException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -74,16 +73,10 @@ final class Runner {
     }
 
     private long untilStart() {
-        Long startAt = run.startAt();
-        if (startAt == null) {
-            return 0;
+        Duration wait = run.untilStart();
+        if (wait.isPositive()) {
+            progress.accept("waiting " + wait.toSeconds() + " s for the start");
         }
-        Duration wait = Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
-        if (wait.isNegative()) {
-            throw CliException.failed("this part was ready " + wait.negated().toMillis()
-                    + " ms after --start-at; give a later time");
-        }
-        progress.accept("waiting " + wait.toSeconds() + " s for the start");
         return wait.toNanos();
     }
 
