@@ -18,11 +18,14 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Shape;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** C, which does not lead, sends B entries. Only the signature checks that they waste count against its key. */
 class BadSignatureLimiterTest {
@@ -62,6 +65,24 @@ class BadSignatureLimiterTest {
                             .mapToObj(i -> new SealedBatch(batches.get(i).entries(), seals.get(i)))
                             .toList());
             assertFalse(rationed(s));
+        });
+    }
+
+    /** Shard 0 is B's to refuse, and shard 1 the gate's. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRefusedBlockSpendsOneCheckHoweverManyEntriesItHas(int shard) {
+        play(s -> {
+            for (int sent = 0; sent < MORE_THAN_A_BURST; sent++) {
+                s.deliver(s.c, s.b, s.forger.block(s.c.signer(), Collections.nCopies(2, s.forger.batch(s.c.signer(),
+                        shard, s.last(s.a).term(), s.last(s.a), s.forger.eventBatch(TENANT, STREAM)))));
+                if (sent == BadSignatureLimiter.BURST - 1) {
+                    s.b.boot().drain();
+                    assertFalse(rationed(s));
+                }
+            }
+            s.b.boot().drain();
+            assertTrue(rationed(s));
         });
     }
 

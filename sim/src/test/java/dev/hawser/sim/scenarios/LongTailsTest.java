@@ -19,15 +19,18 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node holds only so many uncommitted entries from one sender, about 500 here, and that stops no honest shard. */
 class LongTailsTest {
     private static final int AT_ONCE = 25;
 
-    @Test
-    void entriesThatNeverCommitStopAtTheSendersRationAndHoldUpNoOtherLeader() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entriesThatNeverCommitStopAtTheSendersRationAndHoldUpNoOtherLeader(boolean inBlocks) {
         Stage.play(1, Shape.plain(5, 5, 1), s -> {
-            floodB(s, 1500);
+            floodB(s, 1500, inBlocks);
             long tail = s.last(s.b).index() - s.committed(s.b);
             assertTrue(tail > 400 && tail < 550, "B took " + tail);
             assertTrue(
@@ -43,7 +46,7 @@ class LongTailsTest {
     }
 
     /** A says nothing more about the shard, except to give B entries that nobody else has. */
-    private static void floodB(Stage s, int entries) {
+    private static void floodB(Stage s, int entries, boolean inBlocks) {
         s.dam((from, _, message) -> from.machine.equals(s.a) && message instanceof Message.ForShard bound
                 && bound.shard() == 0);
         for (int sent = 0; sent < entries; sent += AT_ONCE) {
@@ -53,7 +56,10 @@ class LongTailsTest {
                         s.forger.eventBatch(Stage.TENANT, Stage.STREAM)));
                 s.world.history.tolerate(batches.getLast().first());
             }
-            s.deliver(s.a, s.b, new Message.Append(0, s.last(s.b).term(), batches));
+            s.deliver(s.a, s.b,
+                    inBlocks
+                            ? s.forger.block(s.a.signer(), batches)
+                            : new Message.Append(0, s.last(s.b).term(), batches));
             s.run(15 * MILLI);
         }
     }
