@@ -8,6 +8,8 @@ import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -91,6 +93,20 @@ final class Batches {
             last = entries.getLast().position();
         }
         return new SealedBatch(entries, SEALS.get(Math.floorMod(last.hash().a(), SEALS.size())));
+    }
+
+    /** A block, and the batches that its entries must be read back as. */
+    record InBlock(Block block, BlockSeal seal, List<SealedBatch> batches) {
+        void append(Store store, int entry) {
+            store.append(block, entry, seal);
+        }
+    }
+
+    static InBlock block(List<Entry> entries) {
+        Block block = Block.of(CLUSTER, entries);
+        BlockSeal seal = new BlockSeal(block.hashes(), SEALS.get(Math.floorMod(block.root().a(), SEALS.size())));
+        return new InBlock(block, seal, IntStream.range(0, entries.size())
+                .mapToObj(entry -> new SealedBatch(List.of(entries.get(entry)), seal.on(entry))).toList());
     }
 
     static byte[] bytes(SealedBatch batch) {

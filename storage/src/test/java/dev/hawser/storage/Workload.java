@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -28,19 +29,24 @@ final class Workload {
     private final List<Model> states = new ArrayList<>(List.of(Model.EMPTY));
     private final List<Flush> flushes = new ArrayList<>();
     private final Set<Position> everCommitted = new HashSet<>();
+    /** With an odd seed, the store gets only what release 0.1.0 wrote. */
+    private final boolean withBlocks;
     private long term = 1;
 
     Workload(long seed) throws IOException {
         node = new SteppedStore(seed);
         random = new SplittableRandom(seed);
         batches = new Batches(seed);
+        withBlocks = seed % 2 == 0;
     }
 
     void run(int operations) {
         for (int i = 0; i < operations; i++) {
             Model.Shard shard = model.shard(Model.SHARDS.get(random.nextInt(Model.SHARDS.size())));
             int choice = random.nextInt(200);
-            if (choice < 50) {
+            if (choice < 15 && withBlocks) {
+                appendBlock();
+            } else if (choice < 50) {
                 append(shard);
             } else if (choice < 55) {
                 term++;
@@ -80,6 +86,35 @@ final class Workload {
                 : batches(shard);
         node.store.append(batch);
         wrote(model.with(shard.plus(batch)));
+    }
+
+    /** As a follower does: some shards' entries are refused, and other writes come between those that are taken. */
+    private void appendBlock() {
+        Model planned = model;
+        List<Entry> entries = new ArrayList<>();
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            Model.Shard shard = planned.shard(Model.SHARDS.get(random.nextInt(Model.SHARDS.size())));
+            SealedBatch batch = batches(shard);
+            entries.addAll(batch.entries());
+            planned = planned.with(shard.plus(batch));
+        }
+        Batches.InBlock block = Batches.block(entries);
+        int refused = random.nextInt(8);
+        for (int entry = 0; entry < entries.size(); entry++) {
+            int number = entries.get(entry).shard();
+            if (number != refused) {
+                SealedBatch batch = block.batches().get(entry);
+                if (random.nextInt(8) == 0) {
+                    node.store.append(batch);
+                } else {
+                    block.append(node.store, entry);
+                }
+                wrote(model.with(model.shard(number).plus(batch)));
+                if (random.nextInt(4) == 0) {
+                    commit(model.shard(number));
+                }
+            }
+        }
     }
 
     private SealedBatch batches(Model.Shard shard) {

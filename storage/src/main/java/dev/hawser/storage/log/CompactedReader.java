@@ -66,7 +66,7 @@ final class CompactedReader implements SegmentReader {
             if (inHole) {
                 visitor.hole(position, address);
             }
-            visitor.record(record);
+            visitor.record(files.patches().over(record));
             position = address + 1;
         }
         inHole = record == null;

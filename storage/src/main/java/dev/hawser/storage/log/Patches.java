@@ -75,6 +75,12 @@ public final class Patches {
         }
     }
 
+    /** An entry's record can be sound and still be patched, because its block's seal is not. */
+    LogRecord over(LogRecord sound) {
+        LogRecord patch = sound.kind() == LogRecord.Kind.ENTRY ? find(sound.address()) : null;
+        return patch == null ? sound : patch;
+    }
+
     void remove(long from, long to) throws IOException {
         for (long address : byAddress.subMap(from, to).keySet()) {
             byAddress.remove(address);

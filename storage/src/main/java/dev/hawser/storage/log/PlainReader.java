@@ -119,7 +119,7 @@ final class PlainReader implements SegmentReader {
     private @Nullable LogRecord record(ByteBuffer group, int at) {
         LogRecord record = SharedEnd.parse(position + at, rest(group, at),
                 (distance, bytes) -> distance > at ? null : group.slice(at - distance, bytes));
-        return record != null ? record : files.patches().find(position + at);
+        return record != null ? files.patches().over(record) : files.patches().find(position + at);
     }
 
     /** Whether the group's first bad record, if it has one, lies in a sector that was never written. */

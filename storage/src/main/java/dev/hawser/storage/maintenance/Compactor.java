@@ -112,6 +112,8 @@ public final class Compactor {
         private final SegmentReader reader;
         private final SegmentCompactor segmentCompactor;
         private boolean damaged;
+        /** A block's entries lie between its seal and the next. It waits here until something after it is needed. */
+        private @Nullable LogRecord seal;
         /** Whatever killed a record is below this address, and must be durable before the record goes. */
         private long judgedAt;
 
@@ -155,6 +157,8 @@ public final class Compactor {
             } else if (more) {
                 segmentCompactor.sync();
             } else {
+                // Its block may go on in the next segment.
+                keepSeal();
                 waitingForSync = true;
                 judgedAt = log.flush();
             }
@@ -163,8 +167,18 @@ public final class Compactor {
 
         @Override
         public void record(LogRecord record) throws IOException {
-            if (isNeeded(record)) {
+            if (record.kind() == LogRecord.Kind.BLOCK_SEAL) {
+                seal = record.copy();
+            } else if (isNeeded(record)) {
+                keepSeal();
                 segmentCompactor.add(record);
+            }
+        }
+
+        private void keepSeal() throws IOException {
+            if (seal != null) {
+                segmentCompactor.add(seal);
+                seal = null;
             }
         }
 
