@@ -124,15 +124,17 @@ class BlockScannerTest {
     }
 
     private static Entry entry(SplittableRandom random, int count) {
-        List<Event> events = Stream.generate(() -> {
+        BatchFormat format = random.nextBoolean() ? BatchFormat.V1 : BatchFormat.V2;
+        Id128 salt = Id128.random(random);
+        List<SaltedEvent> salted = Stream.generate(() -> {
             byte[] data = new byte[random.nextInt(random.nextBoolean() ? 3 : 200)];
             random.nextBytes(data);
-            return Event.binary(name(random), name(random), data);
+            return new SaltedEvent(format == BatchFormat.V1 ? salt : Id128.random(random),
+                    Event.binary(name(random), name(random), data));
         }).limit(count).toList();
         return new Entry(CLUSTER, random.nextInt(-1, 300), number(random), number(random),
                 new Hash(random.nextLong(), 1, 2, random.nextLong()), new EventBatch(number(random), number(random),
-                        new UnsequencedAppend(Id128.random(random), name(random), name(random), Id128.random(random),
-                                events)));
+                        new UnsequencedAppend(format, Id128.random(random), name(random), name(random), salted)));
     }
 
     private static String name(SplittableRandom random) {
