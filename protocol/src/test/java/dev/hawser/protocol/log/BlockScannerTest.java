@@ -76,7 +76,8 @@ class BlockScannerTest {
         List<Entry> entries = orNull(bytes, in -> Stream.generate(() -> Entry.read(CLUSTER, in)).limit(count).toList());
         Block block = orNull(new WireWriter().number(count).bytes(bytes).toBytes(), in -> Block.read(CLUSTER, in));
         boolean valid = entries != null && count >= 1 && count <= Block.MAX_ENTRIES
-                && entries.stream().allMatch(entry -> entry.body() instanceof EventBatch);
+                && entries.stream().allMatch(entry -> entry.body() instanceof EventBatch batch
+                        && batch.unsequenced().format() == BatchFormat.V2);
         assertEquals(valid, block != null);
         if (valid) {
             assertDescribes(entries, block);
@@ -124,7 +125,7 @@ class BlockScannerTest {
     }
 
     private static Entry entry(SplittableRandom random, int count) {
-        BatchFormat format = random.nextBoolean() ? BatchFormat.V1 : BatchFormat.V2;
+        BatchFormat format = random.nextInt(16) == 0 ? BatchFormat.V1 : BatchFormat.V2;
         Id128 salt = Id128.random(random);
         List<SaltedEvent> salted = Stream.generate(() -> {
             byte[] data = new byte[random.nextInt(random.nextBoolean() ? 3 : 200)];
