@@ -148,3 +148,7 @@ its own record, shows the parts to every check and filter, and turns a dropped p
 had to change, since no leader makes such a batch now. It also tore a file in mid-sector, which no disk does, and now tears at a sector.
 
 Blocks with skipped entries were in only 6 of 1,500 seeds, until clients were made to append while a member catches up. They are then in 14 of 240, and blocks of several shards in 47.
+
+At the commit that first had all of this in the simulator, 30,000 new seeds from 7,000,001 (85 simulated hours) and 1,000 hostile seeds (2,798,189 frames) found
+no violation. Of the 30,000, 17,939 had an early ack, 14,385 an expanded entry, 7,030 a block of several shards, 2,936 an excluded entry and 2,015 a skipped one.
+The fixes to storage came after that run.
