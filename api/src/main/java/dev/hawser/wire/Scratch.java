@@ -8,6 +8,7 @@ import java.util.function.Supplier;
  * few hundred of them start a collection. The collector may take these buffers back when the heap is short.
  */
 public final class Scratch<T> {
+    @SuppressWarnings("ThreadLocalUsage") // each Scratch is itself kept in a static field
     private final ThreadLocal<SoftReference<T>> local = new ThreadLocal<>();
     private final Supplier<T> initial;
 

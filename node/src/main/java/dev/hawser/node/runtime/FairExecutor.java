@@ -14,6 +14,7 @@ final class FairExecutor {
     private final int threadsEach;
     private final RoundRobin<Task> waiting = new RoundRobin<>();
     private final Map<Payer, Integer> running = new HashMap<>();
+    @SuppressWarnings("ThreadLocalUsage") // only the threads of its own pool set it
     private final ThreadLocal<Payer> whoseTurn = new ThreadLocal<>();
     private int idle;
 
