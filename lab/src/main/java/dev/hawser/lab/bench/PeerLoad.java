@@ -89,7 +89,14 @@ public final class PeerLoad implements Callable<Integer> {
 
     /** Prints a line of JSON for each step, as {@code hawser bench --json} does, and returns the exit code. */
     public static int run(Peer peer, PrintWriter reports, PrintWriter errors, String... args) {
-        return new CommandLine(new PeerLoad(peer, reports)).setErr(errors).execute(args);
+        return new CommandLine(new PeerLoad(peer, reports)).setErr(errors)
+                .setExecutionExceptionHandler((problem, _, _) -> {
+                    if (!(problem instanceof CliException)) {
+                        throw problem;
+                    }
+                    errors.println(problem.getMessage());
+                    return 1;
+                }).execute(args);
     }
 
     @Override
