@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.KeyRank;
 import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -45,6 +46,8 @@ final class Leases {
     private static final class Witness {
         long confirmedNanos;
         long confirmedMillis;
+        /** The rank of the key that it confirmed under. */
+        long rank = KeyRank.NONE_VALID;
         /** When it first confirmed after the client's last idle spell. */
         long since;
         Map<Integer, Long> keyFloors = Map.of();
@@ -87,6 +90,7 @@ final class Leases {
     private final RoutesFetcher fetcher;
     private final IntConsumer answered;
     private final IntObjectHashMap<Witness> witnesses = new IntObjectHashMap<>();
+    private int floorsRevision;
 
     /** {@code answered} is told of each node that has confirmed or failed to. */
     Leases(IoThread ioThread, RoutingTable routingTable, RoutesFetcher fetcher, IntConsumer answered) {
@@ -98,6 +102,7 @@ final class Leases {
 
     /** Asks those of the shard's members that are due. */
     void renew(int shard) {
+        dropRetiredWitnesses();
         long nanos = ioThread.now();
         long millis = ioThread.io.wallMillis();
         List<List<Integer>> generations = routingTable.map().seating(shard).generations();
@@ -126,6 +131,7 @@ final class Leases {
         if (fetcher.isInDoubt()) {
             return Verdict.PENDING;
         }
+        dropRetiredWitnesses();
         ClusterMap.Seating seating = routingTable.map().seating(shard);
         Verdict best = Verdict.UNSEATED;
         for (int i = 0; i < seating.generations().size() && best != Verdict.HELD; i++) {
@@ -177,6 +183,28 @@ final class Leases {
         long millis = ioThread.io.wallMillis();
         return witnesses.values().stream()
                 .anyMatch(witness -> witness.isFresh(nanos, millis) && nanos - witness.since >= HEARING_NANOS);
+    }
+
+    /** The members that have been asked since the client was last idle, and have not confirmed. */
+    List<NodeChannel> unheardSinceIdle() {
+        return witnesses.entrySet().stream().filter(each -> each.getValue().confirmedInSpell != each.getValue().spell)
+                .map(each -> routingTable.link(each.getKey())).filter(Objects::nonNull).toList();
+    }
+
+    /** A confirmation ends with the key that gave it, and its node is then asked again at once. */
+    private void dropRetiredWitnesses() {
+        if (floorsRevision != routingTable.revision()) {
+            floorsRevision = routingTable.revision();
+            witnesses.forEach(this::dropIfRetired);
+        }
+    }
+
+    private void dropIfRetired(int node, Witness witness) {
+        if (witness.rank < routingTable.keyFloor(node)) {
+            witness.rank = KeyRank.NONE_VALID;
+            witness.confirmedNanos = ioThread.now() - LEASE_NANOS;
+            witness.askAgainAt = ioThread.now();
+        }
     }
 
     private static boolean isBelow(Map<Integer, Long> floors, int subject, long value) {
@@ -233,6 +261,8 @@ final class Leases {
         ioThread.probe(channel, new Request.Confirm(routingTable.map().version()), reply -> {
             if (reply instanceof Reply.Confirmation confirmation) {
                 note(witness, confirmation, nanos, millis, spell);
+                witness.rank = channel.rank();
+                dropIfRetired(node, witness);
                 if (confirmation.provableMap() > routingTable.map().version()) {
                     fetcher.fetch(channel, ended);
                     return;

@@ -16,10 +16,12 @@ import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TrustChain;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A map of the cluster that follows from its id: by the genesis alone, or by a certificate of the directory's members.
@@ -34,11 +36,16 @@ final class ProvenRoutes {
     final Reply.Routes routes;
     /** What the profile and every proof so far have shown, which no later proof may contradict. */
     final Retirements known;
+    /** One for each node whose latest proof cannot be honest if these routes are. While there is any, they are not used. */
+    final List<Reply.Failure> objections;
     private final Hash cluster;
     private final VerifyingKey firstAuthority;
+    private final RoutesProof evidence;
 
     private ProvenRoutes(Hash cluster, VerifyingKey firstAuthority, DirectoryHead head, ClusterMap map,
-            Retirements known) {
+            Retirements known, RoutesProof evidence, List<Reply.Failure> objections) {
+        this.evidence = evidence;
+        this.objections = objections;
         this.cluster = cluster;
         this.firstAuthority = firstAuthority;
         this.head = head;
@@ -53,7 +60,27 @@ final class ProvenRoutes {
         ClusterMap map = founding.map();
         return new ProvenRoutes(cluster, founding.authority(),
                 new DirectoryHead(0, ClusterMap.digest(map.encode()), 0, Hash.ZERO), map,
-                learn(fromProfile, map, List.of(), List.of()));
+                learn(fromProfile, map, List.of(), List.of()), new RoutesProof(null, List.of(), List.of(), null, null),
+                List.of());
+    }
+
+    Hash cluster() {
+        return cluster;
+    }
+
+    /** The proof by which these routes were taken, with their map. */
+    RoutesProof proof() {
+        return new RoutesProof(null, evidence.successions(), evidence.membershipProofs(), evidence.certificate(),
+                map.encode());
+    }
+
+    ProvenRoutes replacing(Reply.@Nullable Failure withdrawn, Reply.@Nullable Failure raised) {
+        List<Reply.Failure> standing = new ArrayList<>(objections);
+        standing.remove(withdrawn);
+        if (raised != null) {
+            standing.add(raised);
+        }
+        return new ProvenRoutes(cluster, firstAuthority, head, map, known, evidence, List.copyOf(standing));
     }
 
     /**
@@ -91,7 +118,7 @@ final class ProvenRoutes {
         int used = certificate.seals().stream().filter(seal -> signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
-                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)));
+                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)), proof, objections);
     }
 
     /** A handover to a generation that is not yet known was made after all that is known, so by keys in force. */

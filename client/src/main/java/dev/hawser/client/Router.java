@@ -33,7 +33,8 @@ final class Router implements NodeChannel.Observer {
         routingTable = new RoutingTable(shared, ioThread.io, this);
         retries = new Retries(ioThread.io, this::dispatch, ioThread::wakeSoon);
         hedges = new Hedges(this::overdue, ioThread::wakeSoon);
-        fetcher = new RoutesFetcher(ioThread, shared, routingTable, this::dispatch, this::isInTouch);
+        fetcher = new RoutesFetcher(ioThread, shared, routingTable, this::dispatch, this::isInTouch,
+                this::unheardSinceIdle);
         metadataFetcher = new MetadataFetcher(ioThread, shared.locations(), routingTable, this::dispatch);
         leaseQueue = new LeaseQueue(ioThread, routingTable, fetcher);
         leases = leaseQueue.leases();
@@ -41,6 +42,10 @@ final class Router implements NodeChannel.Observer {
 
     private boolean isInTouch() {
         return leases.isInTouch();
+    }
+
+    private List<NodeChannel> unheardSinceIdle() {
+        return leases.unheardSinceIdle();
     }
 
     void tick(int millis) {

@@ -9,13 +9,17 @@ import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +42,14 @@ final class RoutesFetcher {
     private final RoutingTable routingTable;
     private final Consumer<PendingCall> dispatch;
     private final BooleanSupplier inTouch;
+    private final Supplier<List<NodeChannel>> unheardSinceIdle;
     /** The nodes that are being asked, and what waits for each one's answer. */
     private final Map<NodeChannel, List<Runnable>> fetching = new LinkedHashMap<>();
     private List<PendingCall> waiting = new ArrayList<>();
     private @Nullable SeedSurvey survey;
+    /** Those that the survey has asked, and that have given it no proof. */
+    private final Set<NodeChannel> silent = new LinkedHashSet<>();
+    private @Nullable LateWitnesses late;
     private long firstProofAt;
     private boolean surveyed;
     private long surveyedAt;
@@ -53,7 +61,8 @@ final class RoutesFetcher {
     private long hintsAskedAt;
 
     RoutesFetcher(IoThread ioThread, Shared shared, RoutingTable routingTable, Consumer<PendingCall> dispatch,
-            BooleanSupplier inTouch) {
+            BooleanSupplier inTouch, Supplier<List<NodeChannel>> unheardSinceIdle) {
+        this.unheardSinceIdle = unheardSinceIdle;
         this.inTouch = inTouch;
         this.ioThread = ioThread;
         this.shared = shared;
@@ -68,6 +77,7 @@ final class RoutesFetcher {
     boolean ready(PendingCall call) {
         routingTable.follow(shared.proven().get());
         if (routingTable.isProven()) {
+            askLateWitnesses();
             // New routes can close a connection, which would leave an operation that is under way on it unknown.
             if (call.repeatable()) {
                 fetchFromAny(ROUTINE_NANOS);
@@ -84,7 +94,16 @@ final class RoutesFetcher {
         return false;
     }
 
+    private void askLateWitnesses() {
+        if (late != null && late.allHeard()) {
+            late = null;
+        } else if (late != null) {
+            late.askThoseDue();
+        }
+    }
+
     void tick() {
+        askLateWitnesses();
         if (survey != null) {
             reviewSurvey();
         } else if (!waiting.isEmpty() || (dispute != null && ioThread.now() - surveyedAt >= WHEN_STUCK_NANOS)) {
@@ -94,11 +113,13 @@ final class RoutesFetcher {
 
     /** Whether the routes in hand are known to be old, and what replaces them is still to be settled. */
     boolean isInDoubt() {
-        return survey != null || dispute != null;
+        return survey != null || dispute() != null;
     }
 
     Reply.@Nullable Failure dispute() {
-        return dispute;
+        return routingTable.isProven() && !routingTable.proven().objections.isEmpty()
+                ? routingTable.proven().objections.get(0)
+                : dispute;
     }
 
     private SeedSurvey startSurvey() {
@@ -106,13 +127,21 @@ final class RoutesFetcher {
         SeedSurvey started = new SeedSurvey(Hash.parse(shared.cluster()), shared.retirements(), held);
         Request question = new Request.ProveRoutes(held == null ? Request.ProveRoutes.NOTHING : held.map.version());
         survey = started;
-        routingTable.toSurvey().forEach(seed -> ask(seed, question, () -> {}));
+        silent.clear();
+        silent.addAll(routingTable.toSurvey());
+        List.copyOf(silent).forEach(seed -> ask(seed, question, () -> {}));
         return started;
     }
 
     private void add(SeedSurvey current, NodeChannel channel, Reply reply) {
         firstProofAt = current.hasProof() ? firstProofAt : ioThread.now();
-        check(channel, reply, current::add);
+        check(channel, reply, encoded -> {
+            if (late != null) {
+                late.weigh(current.start().advance(RoutesProof.decode(encoded)));
+            }
+            current.add(encoded);
+            silent.remove(channel);
+        });
         reviewSurvey();
     }
 
@@ -130,7 +159,7 @@ final class RoutesFetcher {
         surveyedAtMillis = ioThread.io.wallMillis();
         if (ending.hasProof()) {
             try {
-                publish(ending.newest());
+                publish(ending.start(), ending.newest(), silent);
                 dispute = null;
             } catch (ProofException conflict) {
                 setback = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the seeds give proofs that contradict each other ("
@@ -204,7 +233,7 @@ final class RoutesFetcher {
             check(channel, reply, encoded -> {
                 ProvenRoutes next = held.advance(RoutesProof.decode(encoded));
                 if (next.equals(held) || hasJustSurveyed() || inTouch.getAsBoolean()) {
-                    publish(next);
+                    publish(held, next, unheardSinceIdle.get());
                 } else {
                     add(startSurvey(), channel, reply);
                 }
@@ -230,9 +259,26 @@ final class RoutesFetcher {
         }
     }
 
-    private void publish(ProvenRoutes routes) {
+    /** {@code unheard} had no say in the step from {@code before}, and are given one later. */
+    private void publish(ProvenRoutes before, ProvenRoutes routes, Collection<NodeChannel> unheard) {
+        if (routes.head.version() > before.head.version()) {
+            if (late == null && !unheard.isEmpty()) {
+                late = new LateWitnesses(ioThread.io, routingTable, before, this::object);
+            }
+            if (late != null) {
+                late.take(routes);
+                late.add(unheard);
+            }
+        }
         routingTable.follow(shared.proven().accumulateAndGet(routes,
-                (held, next) -> held == null || next.head.version() > held.head.version() ? next : held));
+                (held, next) -> held == null || (held.objections.isEmpty()
+                        && next.head.version() > held.head.version()) ? next : held));
+    }
+
+    /** Routes cannot be taken back, and nothing shows which side is honest, so an objection stops every I/O thread. */
+    private void object(Reply.@Nullable Failure withdrawn, Reply.@Nullable Failure raised) {
+        routingTable.follow(
+                shared.proven().updateAndGet(held -> Objects.requireNonNull(held).replacing(withdrawn, raised)));
     }
 
     /** An operator's call wants a node that no certificate names yet, as when the directory has no quorum. */

@@ -3,6 +3,7 @@ package dev.hawser.client;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.util.collection.IntObjectHashMap;
@@ -44,6 +45,7 @@ final class RoutingTable {
     private Reply.@Nullable Routes hints;
     private List<Integer> nodes = List.of();
     private int[] leaders = new int[0];
+    private int revision;
 
     RoutingTable(Shared shared, Io io, NodeChannel.Observer observer) {
         this.shared = shared;
@@ -102,7 +104,13 @@ final class RoutingTable {
         }
     }
 
+    /** Changes whenever a key floor may have risen. */
+    int revision() {
+        return revision;
+    }
+
     private void relink() {
+        revision++;
         IntObjectHashMap<NodeChannel> before = channels;
         channels = new IntObjectHashMap<>();
         List<Reply.NodeRoute> named = proven == null ? List.of() : map().nodes();
@@ -295,7 +303,11 @@ final class RoutingTable {
 
     /** The highest floor that the profile, a proof or the application gives. */
     long keyFloor(int node) {
-        long floor = (proven == null ? shared.retirements() : proven.known).keyFloor(node);
+        return keyFloor(proven == null ? shared.retirements() : proven.known, node);
+    }
+
+    long keyFloor(Retirements known, int node) {
+        long floor = known.keyFloor(node);
         if (hints != null && node >= 1 && node <= hints.nodes().size() && hints.nodes().get(node - 1).id() == node) {
             floor = Math.max(floor, hints.nodes().get(node - 1).keyFloor());
         }

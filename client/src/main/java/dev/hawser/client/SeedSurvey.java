@@ -35,9 +35,18 @@ final class SeedSurvey {
         this.fromProfile = fromProfile;
     }
 
+    SeedSurvey(ProvenRoutes held) {
+        this(held.cluster(), held.known, held);
+    }
+
+    /** What each proof is checked from. A new client has it only once there is one. */
+    ProvenRoutes start() {
+        return Objects.requireNonNull(start);
+    }
+
     /** Throws {@link ProofException} or {@link MalformedException} if the proof does not hold by itself. */
     void add(byte[] encoded) {
-        if (!seen.add(ByteBuffer.wrap(encoded))) {
+        if (seen.contains(ByteBuffer.wrap(encoded))) {
             return;
         }
         RoutesProof proof = RoutesProof.decode(encoded);
@@ -46,6 +55,7 @@ final class SeedSurvey {
                     fromProfile);
         }
         proven.add(Map.entry(start.advance(proof), proof));
+        seen.add(ByteBuffer.wrap(encoded));
     }
 
     boolean hasProof() {

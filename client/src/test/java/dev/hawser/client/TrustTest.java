@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,21 @@ class TrustTest extends ClientFixture {
             }
             assertTrue(Collections.frequency(cluster.got(Request.Locate.class), 4) > asked);
         }
+    }
+
+    @Test
+    void aLookupDoesNotWaitForTheRoutesOfANodeThatFailedToProveIt() {
+        try (HawserClient near = HawserClient.connect(cluster.profile(2), PATIENT.withNearNode(4))) {
+            near.atNode(4).routes();
+            cluster.script = (node, request) -> node != 4
+                    ? null
+                    : request instanceof Request.Locate
+                            ? new Reply.Located(MockCluster.SHARDS)
+                            : request instanceof Request.ProveRoutes ? MockCluster.SILENCE : null;
+            // The question for its routes outlasts this call.
+            assertEquals(MockCluster.SHARDS, near.withTimeout(Duration.ofMillis(Lease.MILLIS - 100)).locate("t"));
+        }
+        assertTrue(cluster.got(Request.Locate.class).contains(4));
     }
 
     @Test
@@ -138,6 +154,51 @@ class TrustTest extends ClientFixture {
             assertEquals(1, fresh.append("t", "s", event("a")).version());
         }
         assertFalse(cluster.got(Request.Append.class).contains(4));
+    }
+
+    @Test
+    void aLateProofThatContradictsTheRoutesInUseStopsTheClient() {
+        // The forgery also removes the honest seed.
+        cluster.node(3).keyFloor = KeyRank.NONE_VALID;
+        Reply forged = cluster.prove(cluster.map(1000, List.of(4)), List.of(1, 2), 1);
+        cluster.node(3).keyFloor = 0;
+        IntStream.of(1, 2).forEach(node -> cluster.node(node).keyFloor = 2);
+        Reply reassurance = new Reply.Confirmation(1000, List.of(), List.of());
+        AtomicBoolean late = new AtomicBoolean(true);
+        cluster.script = (node, request) -> node == 3
+                ? late.get() ? MockCluster.SILENCE : null
+                : request instanceof Request.Confirm ? reassurance : pretend(forged, node, request);
+
+        try (HawserClient fresh = HawserClient.connect(cluster.profile(3, 4), PATIENT)) {
+            assertEquals(99, fresh.append("t", "s", event("a")).version());
+            late.set(false);
+            HawserClient brief = fresh.withTimeout(Duration.ofSeconds(1));
+            while (true) {
+                try {
+                    brief.append("t", "s", event("b"));
+                } catch (HawserException stopped) {
+                    if (stopped.getMessage().contains("contradicts the routes in use")) {
+                        break;
+                    }
+                }
+            }
+            long shown = timesShownTheKey(4);
+            assertFails(ErrorCode.UNAVAILABLE, () -> brief.append("t", "s", event("c")));
+            assertEquals(shown, timesShownTheKey(4));
+        }
+    }
+
+    @Test
+    void confirmationsEndWhenTheClientLearnsThatTheirKeysAreRetired() {
+        client.append("t", "s", event("a"));
+        IntStream.of(2, 3).forEach(node -> cluster.node(node).keyFloor = 2);
+        cluster.routesVersion = 2;
+        assertEquals(2, client.atNode(1).routes().version());
+
+        assertFails(ErrorCode.UNAVAILABLE,
+                () -> client.withTimeout(Duration.ofSeconds(1)).append("t", "s", event("b")));
+        IntStream.of(2, 3).forEach(node -> cluster.node(node).useKey(2));
+        assertEquals(2, client.append("t", "s", event("b")).version());
     }
 
     @Test
