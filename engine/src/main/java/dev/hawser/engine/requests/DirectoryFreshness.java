@@ -87,6 +87,10 @@ public final class DirectoryFreshness {
                         && !failureDetector.hasSyncedDirectory(node, version + 1)))) {
             return Math.max(TRUST_NANOS - failure, failure / 2);
         }
+        if (!shards.all().isEmpty()) {
+            // A distance is one peer's word, which is not enough to show events by.
+            return 0;
+        }
         // Nodes that are cut off together pass on an old distance, which grows by a hop with each heartbeat.
         int hops = failureDetector.directoryHops();
         return hops < Heartbeat.UNREACHABLE_HOPS && !isBehindPeers() ? TRUST_NANOS - failure - hops * failure / 3 : 0;

@@ -14,6 +14,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,22 @@ class CutOffTest {
             }
             s.never(5 * SECOND, "either is current",
                     () -> s.d.boot().engine().isCurrent() || s.e.boot().engine().isCurrent());
+        });
+    }
+
+    @Test
+    void onePeerThatClaimsToBeNearTheDirectoryKeepsNoReplicaServing() {
+        Stage.play(1, SHAPE, s -> {
+            String token = s.commit().token();
+            s.settle();
+            byte[] allIsWell = s.d.boot().engine().failureDetector().heartbeat(s.e.node);
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
+                s.e.boot().engine().failureDetector().heard(Stage.peer(s.d.signer()), ByteBuffer.wrap(allIsWell));
+                s.run(50 * MILLI);
+            }
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
         });
     }
 
