@@ -157,7 +157,7 @@ class TrustTest extends ClientFixture {
     }
 
     @Test
-    void aLateProofThatContradictsTheRoutesInUseStopsTheClient() {
+    void aLateProofThatContradictsTheRoutesInUseStopsTheClient() throws InterruptedException {
         // The forgery also removes the honest seed.
         cluster.node(3).keyFloor = KeyRank.NONE_VALID;
         Reply forged = cluster.prove(cluster.map(1000, List.of(4)), List.of(1, 2), 1);
@@ -173,15 +173,9 @@ class TrustTest extends ClientFixture {
             assertEquals(99, fresh.append("t", "s", event("a")).version());
             late.set(false);
             HawserClient brief = fresh.withTimeout(Duration.ofSeconds(1));
-            while (true) {
-                try {
-                    brief.append("t", "s", event("b"));
-                } catch (HawserException stopped) {
-                    if (stopped.getMessage().contains("contradicts the routes in use")) {
-                        break;
-                    }
-                }
-            }
+            await(() -> brief.appendAsync("t", "s", event("b")).handle(
+                    (saved, failure) -> failure != null && failure.getMessage().contains("contradicts the routes"))
+                    .join());
             long shown = timesShownTheKey(4);
             assertFails(ErrorCode.UNAVAILABLE, () -> brief.append("t", "s", event("c")));
             assertEquals(shown, timesShownTheKey(4));
