@@ -95,9 +95,10 @@ public final class FailureDetector {
             Delays roundTrips = before == null ? new Delays() : before.roundTrips;
             long roundTrip = heartbeat.echo() == 0 ? 0 : Math.clamp(now - heartbeat.echo(), 0, LONGEST_DELAY_NANOS);
             // Heartbeats that were held up by one pause arrive together, and count as one.
-            boolean bunched = before != null && now - before.at < loop.settings.failureNanos() / 24;
             // A few samples are noisy, so they count for half: only a link that is far too slow shows early.
-            long usual = bunched ? before.usualRoundTrip : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
+            long usual = before != null && now - before.at < loop.settings.failureNanos() / 24
+                    ? before.usualRoundTrip
+                    : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
             heard.put(from.node(), new Heard(heartbeat, now, roundTrips, usual));
             if (before == null || before.heartbeat.healthy() != heartbeat.healthy()) {
                 alert();
