@@ -2,11 +2,8 @@ package dev.hawser.storage;
 
 /** {@link Store#inMemory()} does not have the answer. Ask the store itself, on a thread that may wait for the disk. */
 public final class NotInMemoryException extends RuntimeException {
-    /** It is no fault, and is thrown often, so it has no stack trace and is made once. */
-    @SuppressWarnings("StaticAssignmentOfThrowable")
-    public static final NotInMemoryException INSTANCE = new NotInMemoryException();
-
-    private NotInMemoryException() {
+    /** It is no fault, and is thrown often, so it has no stack trace. */
+    public NotInMemoryException() {
         super(null, null, false, false);
     }
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 
 /** Lets payers take turns on a pool of threads. None gets more than half of them, so a light one seldom waits at all. */
 final class FairExecutor {
+    private static final ThreadLocal<Payer> WHOSE_TURN = new ThreadLocal<>();
+
     private record Task(Payer payer, Runnable work) {}
 
     private final Executor pool;
@@ -15,7 +17,6 @@ final class FairExecutor {
     private final RoundRobin<Task> waiting = new RoundRobin<>();
     private final Map<Payer, Integer> running = new HashMap<>();
     @SuppressWarnings("ThreadLocalUsage") // only the threads of its own pool set it
-    private final ThreadLocal<Payer> whoseTurn = new ThreadLocal<>();
     private int idle;
 
     FairExecutor(Executor pool, int threads) {
@@ -29,7 +30,7 @@ final class FairExecutor {
      * gives is that work's next step, and goes first: behind the rest, what it needs would outlive several collections.
      */
     synchronized void execute(Payer payer, Runnable work) {
-        if (payer.equals(whoseTurn.get())) {
+        if (payer.equals(WHOSE_TURN.get())) {
             waiting.addFirst(payer, new Task(payer, work));
         } else {
             waiting.add(payer, new Task(payer, work));
@@ -47,11 +48,11 @@ final class FairExecutor {
     }
 
     private void run(Task task) {
-        whoseTurn.set(task.payer());
+        WHOSE_TURN.set(task.payer());
         try {
             task.work().run();
         } finally {
-            whoseTurn.remove();
+            WHOSE_TURN.remove();
             finished(task.payer());
         }
     }

@@ -56,14 +56,14 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
 
     private static <T> T found(@Nullable T value) {
         if (value == null) {
-            throw NotInMemoryException.INSTANCE;
+            throw new NotInMemoryException();
         }
         return value;
     }
 
     private static void require(boolean found) {
         if (!found) {
-            throw NotInMemoryException.INSTANCE;
+            throw new NotInMemoryException();
         }
     }
 }
