@@ -58,28 +58,29 @@ public final class HawserClient implements AutoCloseable {
      * A client with no credential and no seeds, for a server that passes on its callers' requests with {@link #send}.
      *
      * @param tls asked for each new connection, so that certificates can change
-     * @param proof the server's own answer to {@link Request.ProveRoutes#NOTHING}: one object for as long as it holds
      * @param options must name a source of routes
      */
-    public static HawserClient forwarding(String cluster, Supplier<SslContext> tls, Supplier<Reply> proof,
+    public static HawserClient forwarding(String cluster, Supplier<SslContext> tls, ForwardingServer server,
             ClientOptions options) {
         if (options.routes() == null) {
             throw new IllegalArgumentException(
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
-        return start(new Shared(cluster, List.of(), Retirements.NONE, options), () -> new NettyIo(tls), proof);
+        Shared shared = new Shared(cluster, List.of(), Retirements.NONE, options, new Locations(server::locate));
+        List<Io> lent = server.loops().stream().<Io>map(loop -> new NettyIo(loop, tls)).toList();
+        return start(new IoThreadGroup(shared, () -> new NettyIo(tls), lent, server::routesProof), options);
     }
 
     /** For the simulator: a client with no credential, each of whose threads is taken from {@code threads}. */
     public static HawserClient over(Supplier<Io> threads, String cluster, List<String> seeds, Retirements known,
             ClientOptions options) {
-        return start(new Shared(cluster, seeds, known, options), threads, null);
+        Shared shared = new Shared(cluster, seeds, known, options, new Locations((key, tenant) -> null));
+        return start(new IoThreadGroup(shared, threads, List.of(), null), options);
     }
 
-    private static HawserClient start(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
-        IoThreadGroup ioThreads = new IoThreadGroup(shared, threads, localProof);
+    private static HawserClient start(IoThreadGroup ioThreads, ClientOptions options) {
         return new HawserClient(ioThreads, new ClientThreads(ioThreads::onIoThread), "",
-                shared.options().timeout().toNanos(), 0);
+                options.timeout().toNanos(), 0);
     }
 
     /** The cluster's id, in hex. */

@@ -25,14 +25,17 @@ final class IoThreadGroup {
     private final Shared shared;
     private final @Nullable LocalProofs local;
     private final List<IoThread> ioThreads;
+    /** On a server's own network threads. See {@link ForwardingServer#loops}. */
+    private final List<IoThread> guests;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Reply.Failure full;
 
-    IoThreadGroup(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
+    IoThreadGroup(Shared shared, Supplier<Io> threads, List<Io> serversThreads, @Nullable Supplier<Reply> localProof) {
         this.shared = shared;
         local = localProof == null ? null : new LocalProofs(shared, localProof);
         ioThreads = Stream.generate(() -> new IoThread(shared, threads.get())).limit(shared.options().threads())
                 .toList();
+        guests = serversThreads.stream().map(io -> new IoThread(shared, io)).toList();
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
                 + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
     }
@@ -82,6 +85,13 @@ final class IoThreadGroup {
 
     /** A stream keeps to one I/O thread, so that its appends leave in the order in which they were made. */
     private IoThread ioThreadFor(Request request) {
+        if (!guests.isEmpty() && hasShortReply(request)) {
+            for (IoThread guest : guests) {
+                if (guest.io.isOwnThread()) {
+                    return guest;
+                }
+            }
+        }
         int hash = 0;
         if (request instanceof Request.Append append) {
             hash = 961 * append.tenant().hashCode() + append.stream().hashCode();
@@ -93,15 +103,23 @@ final class IoThreadGroup {
         return ioThreads.get(((hash * 0x9E3779B9) >>> 16) % ioThreads.size());
     }
 
+    private static boolean hasShortReply(Request request) {
+        return request instanceof Request.Append || (request instanceof Request.Read read && read.limit() == 1);
+    }
+
+    private Stream<IoThread> all() {
+        return Stream.concat(ioThreads.stream(), guests.stream());
+    }
+
     boolean onIoThread() {
-        return ioThreads.stream().anyMatch(ioThread -> ioThread.io.isOwnThread());
+        return all().anyMatch(ioThread -> ioThread.io.isOwnThread());
     }
 
     void close() {
         if (!closed.compareAndSet(false, true)) {
             return;
         }
-        CompletableFuture<?> ended = CompletableFuture.allOf(ioThreads.stream()
+        CompletableFuture<?> ended = CompletableFuture.allOf(all()
                 .map(ioThread -> ioThread.close().thenCompose(done -> ioThread.io.shutDown()))
                 .toArray(CompletableFuture<?>[]::new));
         try {

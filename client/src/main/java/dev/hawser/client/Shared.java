@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
         AtomicReference<@Nullable ProvenRoutes> proven, Locations locations, Passes passes, AtomicLong heldBytes) {
-    Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options) {
-        this(cluster, seeds, retirements, options, new AtomicReference<>(), new Locations(), new Passes(),
+    Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
+        this(cluster, seeds, retirements, options, new AtomicReference<>(), locations, new Passes(),
                 new AtomicLong());
     }
 }

@@ -9,6 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.transport.Sockets;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -234,6 +239,43 @@ class RoutingTest extends ClientFixture {
             assertArrayEquals(new byte[]{1}, local.call(1, "vouch", new byte[0]));
         }
         assertEquals(List.of(1, 1), cluster.got(Request.Call.class));
+    }
+
+    @Test
+    void aServerForwardsShortRequestsOnItsOwnThreadWithNoLookupAndKeepsThatThread() {
+        EventLoop loop = Sockets.loops("server", 1).next();
+        ForwardingServer server = new ForwardingServer() {
+            @Override
+            public Reply routesProof() {
+                return cluster.answer(1, new Request.ProveRoutes(Request.ProveRoutes.NOTHING));
+            }
+
+            @Override
+            public ShardRange locate(String key, String tenant) {
+                return MockCluster.SHARDS;
+            }
+
+            @Override
+            public List<EventLoop> loops() {
+                return List.of(loop);
+            }
+        };
+        SslContext tls = cluster.profile().tls();
+        try (HawserClient forwarder = HawserClient.forwarding(cluster.profile().cluster(), () -> tls, server,
+                PATIENT.withRoutes(cluster::routes))) {
+            Predicate<Request> answeredOnTheLoop = request -> {
+                CompletableFuture<Boolean> there = new CompletableFuture<>();
+                loop.execute(() -> forwarder.send(request,
+                        reply -> there.complete(loop.inEventLoop() && !(reply instanceof Reply.Failure))));
+                return there.join();
+            };
+            assertTrue(answeredOnTheLoop.test(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a"))));
+            assertTrue(answeredOnTheLoop.test(new Request.Read(MockCluster.KEY, "t", "s", 1, 1, false, null)));
+            assertFalse(answeredOnTheLoop.test(new Request.Read(MockCluster.KEY, "t", "s", 1, 100, false, null)));
+            assertEquals(List.of(), cluster.got(Request.Locate.class));
+        }
+        assertFalse(loop.isShuttingDown());
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     @Test

@@ -1,0 +1,30 @@
+package dev.hawser.node;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.ShardRange;
+import dev.hawser.client.ForwardingServer;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.records.Credential;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lends a node's copy of the directory, and its network threads, to its own client. */
+record Forwarding(Directory directory, List<EventLoop> loops) implements ForwardingServer {
+    @Override
+    public Reply routesProof() {
+        return directory.prover().routes(Request.ProveRoutes.NOTHING);
+    }
+
+    /** A tenant never moves, so a copy that is behind is still right about those that it has. */
+    @Override
+    public @Nullable ShardRange locate(String key, String name) {
+        Credential credential = directory.authenticate(key);
+        Tenant tenant = directory.tenant(name);
+        return tenant != null && credential != null && (credential.mayRead(name) || credential.mayWrite(name))
+                ? tenant.shards()
+                : null;
+    }
+}
