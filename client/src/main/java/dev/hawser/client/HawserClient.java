@@ -67,15 +67,14 @@ public final class HawserClient implements AutoCloseable {
                     "a forwarding client has no seeds, so it needs ClientOptions.withRoutes");
         }
         Shared shared = new Shared(cluster, List.of(), Retirements.NONE, options, new Locations(server::locate));
-        List<Io> lent = server.loops().stream().<Io>map(loop -> new NettyIo(loop, tls)).toList();
-        return start(new IoThreadGroup(shared, () -> new NettyIo(tls), lent, server::routesProof), options);
+        return start(new IoThreadGroup(shared, () -> new NettyIo(tls), server::routesProof), options);
     }
 
     /** For the simulator: a client with no credential, each of whose threads is taken from {@code threads}. */
     public static HawserClient over(Supplier<Io> threads, String cluster, List<String> seeds, Retirements known,
             ClientOptions options) {
         Shared shared = new Shared(cluster, seeds, known, options, new Locations((key, tenant) -> null));
-        return start(new IoThreadGroup(shared, threads, List.of(), null), options);
+        return start(new IoThreadGroup(shared, threads, null), options);
     }
 
     private static HawserClient start(IoThreadGroup ioThreads, ClientOptions options) {

@@ -25,17 +25,17 @@ final class IoThreadGroup {
     private final Shared shared;
     private final @Nullable LocalProofs local;
     private final List<IoThread> ioThreads;
-    /** On a server's own network threads. See {@link ForwardingServer#loops}. */
-    private final List<IoThread> guests;
+    /** A server's thread and connections for short replies, which then never wait behind another caller's pages. */
+    private final @Nullable IoThread shortLane;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Reply.Failure full;
 
-    IoThreadGroup(Shared shared, Supplier<Io> threads, List<Io> serversThreads, @Nullable Supplier<Reply> localProof) {
+    IoThreadGroup(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
         this.shared = shared;
         local = localProof == null ? null : new LocalProofs(shared, localProof);
         ioThreads = Stream.generate(() -> new IoThread(shared, threads.get())).limit(shared.options().threads())
                 .toList();
-        guests = serversThreads.stream().map(io -> new IoThread(shared, io)).toList();
+        shortLane = local == null ? null : new IoThread(shared, threads.get());
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
                 + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
     }
@@ -85,12 +85,8 @@ final class IoThreadGroup {
 
     /** A stream keeps to one I/O thread, so that its appends leave in the order in which they were made. */
     private IoThread ioThreadFor(Request request) {
-        if (!guests.isEmpty() && hasShortReply(request)) {
-            for (IoThread guest : guests) {
-                if (guest.io.isOwnThread()) {
-                    return guest;
-                }
-            }
+        if (shortLane != null && hasShortReply(request)) {
+            return shortLane;
         }
         int hash = 0;
         if (request instanceof Request.Append append) {
@@ -108,7 +104,7 @@ final class IoThreadGroup {
     }
 
     private Stream<IoThread> all() {
-        return Stream.concat(ioThreads.stream(), guests.stream());
+        return Stream.concat(ioThreads.stream(), Stream.ofNullable(shortLane));
     }
 
     boolean onIoThread() {

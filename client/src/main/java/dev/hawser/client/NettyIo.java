@@ -5,9 +5,8 @@ import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -54,24 +53,11 @@ final class NettyIo implements Io {
         }
     }
 
-    private final EventLoop loop;
-    private final boolean ownsLoop;
+    private final EventLoopGroup group = Sockets.loops("hawser-client", 1);
+    private final EventLoop loop = group.next();
     private final Supplier<SslContext> tls;
-    /** The dials and the open connections that may be left to close. Only the loop touches it. */
-    private final List<CompletableFuture<Connection>> dialled = new ArrayList<>();
 
     NettyIo(Supplier<SslContext> tls) {
-        this(Sockets.loops("hawser-client", 1).next(), true, tls);
-    }
-
-    /** On a thread that is somebody else's to end. */
-    NettyIo(EventLoop loop, Supplier<SslContext> tls) {
-        this(loop, false, tls);
-    }
-
-    private NettyIo(EventLoop loop, boolean ownsLoop, Supplier<SslContext> tls) {
-        this.loop = loop;
-        this.ownsLoop = ownsLoop;
         this.tls = tls;
     }
 
@@ -124,25 +110,13 @@ final class NettyIo implements Io {
             }
         });
         result.whenComplete((opened, failure) -> opening.cancel(false));
-        dialled.removeIf(old -> old.isCompletedExceptionally() || (old.isDone() && !old.join().isOpen()));
-        dialled.add(result);
         return result;
     }
 
     @Override
     public CompletableFuture<Void> shutDown() {
-        if (!ownsLoop) {
-            return CompletableFuture.runAsync(() -> List.copyOf(dialled).forEach(NettyIo::abandon), loop);
-        }
         CompletableFuture<Void> ended = new CompletableFuture<>();
-        loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(done -> ended.complete(null));
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(done -> ended.complete(null));
         return ended;
-    }
-
-    private static void abandon(CompletableFuture<Connection> dial) {
-        dial.cancel(false);
-        if (!dial.isCompletedExceptionally()) {
-            dial.join().close();
-        }
     }
 }

@@ -10,19 +10,17 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
-import dev.hawser.transport.Sockets;
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -242,8 +240,7 @@ class RoutingTest extends ClientFixture {
     }
 
     @Test
-    void aServerForwardsShortRequestsOnItsOwnThreadWithNoLookupAndKeepsThatThread() {
-        EventLoop loop = Sockets.loops("server", 1).next();
+    void aServerForwardsWithNoLookupAndKeepsShortRequestsApartFromPages() {
         ForwardingServer server = new ForwardingServer() {
             @Override
             public Reply routesProof() {
@@ -254,28 +251,21 @@ class RoutingTest extends ClientFixture {
             public ShardRange locate(String key, String tenant) {
                 return MockCluster.SHARDS;
             }
-
-            @Override
-            public List<EventLoop> loops() {
-                return List.of(loop);
-            }
         };
         SslContext tls = cluster.profile().tls();
         try (HawserClient forwarder = HawserClient.forwarding(cluster.profile().cluster(), () -> tls, server,
                 PATIENT.withRoutes(cluster::routes))) {
-            Predicate<Request> answeredOnTheLoop = request -> {
-                CompletableFuture<Boolean> there = new CompletableFuture<>();
-                loop.execute(() -> forwarder.send(request,
-                        reply -> there.complete(loop.inEventLoop() && !(reply instanceof Reply.Failure))));
-                return there.join();
+            Function<Request, Thread> answeredOn = request -> {
+                CompletableFuture<Thread> thread = new CompletableFuture<>();
+                forwarder.send(request,
+                        reply -> thread.complete(reply instanceof Reply.Failure ? null : Thread.currentThread()));
+                return Objects.requireNonNull(thread.join(), "refused");
             };
-            assertTrue(answeredOnTheLoop.test(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a"))));
-            assertTrue(answeredOnTheLoop.test(new Request.Read(MockCluster.KEY, "t", "s", 1, 1, false, null)));
-            assertFalse(answeredOnTheLoop.test(new Request.Read(MockCluster.KEY, "t", "s", 1, 100, false, null)));
+            Thread appends = answeredOn.apply(new Request.Append(MockCluster.KEY, "t", "s", -1, event("a")));
+            assertEquals(appends, answeredOn.apply(new Request.Read(MockCluster.KEY, "t", "s", 1, 1, false, null)));
+            assertNotEquals(appends, answeredOn.apply(new Request.Read(MockCluster.KEY, "t", "s", 1, 9, false, null)));
             assertEquals(List.of(), cluster.got(Request.Locate.class));
         }
-        assertFalse(loop.isShuttingDown());
-        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     @Test

@@ -7,12 +7,10 @@ import dev.hawser.client.ForwardingServer;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
-import io.netty.channel.EventLoop;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Lends a node's copy of the directory, and its network threads, to its own client. */
-record Forwarding(Directory directory, List<EventLoop> loops) implements ForwardingServer {
+/** Lends a node's copy of the directory to its own client. */
+record Forwarding(Directory directory) implements ForwardingServer {
     @Override
     public Reply routesProof() {
         return directory.prover().routes(Request.ProveRoutes.NOTHING);

@@ -105,7 +105,7 @@ public final class Node implements NodeContext, AutoCloseable {
             operations = new Operations(directory, wiring.engine::isCurrent, alarms, threads);
             wiring.keyRotation.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
-                    new Forwarding(directory, threads.networkLoops()),
+                    new Forwarding(directory),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())
                             // The pools refuse first, and by tenant.
                             .withMemoryBytes(pools().get(Resource.BYTES).capacity()));

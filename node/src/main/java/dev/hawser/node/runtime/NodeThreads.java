@@ -5,14 +5,12 @@ import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
 public final class NodeThreads implements AutoCloseable {
@@ -61,10 +59,6 @@ public final class NodeThreads implements AutoCloseable {
     /** For clients' sockets, and all handshakes. Nothing that runs here may block. */
     public EventLoopGroup network() {
         return network;
-    }
-
-    public List<EventLoop> networkLoops() {
-        return StreamSupport.stream(network.spliterator(), false).map(EventLoop.class::cast).toList();
     }
 
     /** For peers' data channels, so that no client or unauthenticated connection delays a commit. */
