@@ -7,6 +7,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -276,6 +277,7 @@ class DraftTracesTest {
             s.c.start();
             for (int i = 0; i < 30; i++) {
                 assertNotNull(s.c.boot().engine().directory().authenticate(s.key));
+                assertNotEquals(RecoveryStatus.RECOVERED, s.replica(s.c).incarnation().recoveryStatus());
                 assertRefused(s.ask(s.c, s.newRead(token)), ErrorCode.UNAVAILABLE);
                 s.run(100 * MILLI);
             }
