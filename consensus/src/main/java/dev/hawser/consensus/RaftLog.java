@@ -312,7 +312,7 @@ public final class RaftLog {
     }
 
     void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, activeConfiguration, tipDigests);
+        Collections.addAll(parts, this, activeConfiguration);
         recent.addPrefetchTargets(parts);
     }
 }

@@ -113,10 +113,7 @@ final class Inbound {
                 }
                 return shards.receive(verified, message);
             }
-            case Message.Entries entries -> {
-                loop.prefetch.load(entries.block(), entries.skipped());
-                shards.host.blocks().take(verified, entries, this::dispatch);
-            }
+            case Message.Entries entries -> shards.host.blocks().take(verified, entries, this::dispatch);
             case Message.BlockAck ack -> shards.host.blocks().onAck(verified, ack);
             case Message.Deltas deltas -> {
                 return sync.accept(deltas.deltas());

@@ -1,7 +1,5 @@
 package dev.hawser.engine.loop;
 
-import dev.hawser.protocol.log.Block;
-import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -46,17 +44,6 @@ public final class Prefetch {
                 work.accept(i);
             }
         }
-    }
-
-    /** Loads the replicas of a block's entries, for taking them now and counting their acks soon after. */
-    public void load(Block block, BitSet skipped) {
-        for (int entry = 0; entry < block.size(); entry++) {
-            // The gate has not checked that a skipped entry's shard exists.
-            if (!skipped.get(entry)) {
-                want(block.shard(entry));
-            }
-        }
-        load();
     }
 
     void want(int shard) {
