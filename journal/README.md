@@ -9,6 +9,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [One rule for the client: signed routes and leases](client-trust.md)
 - [Admin commands take two nodes' word](two-witnesses.md)
 - [Blocks: one seal and one ack for many shards' entries](blocks.md)
+- [Format 2: metadata, and a salt for each event](format-2.md)
 - [Beside BookKeeper](beside-bookkeeper.md)
 - [Bounding uncommitted tails](uncommitted-tails.md)
 - [Admitting appends by their delay](overload.md)
