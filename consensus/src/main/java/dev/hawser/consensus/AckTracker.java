@@ -4,7 +4,6 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,10 +64,6 @@ final class AckTracker {
 
     Quorum quorum() {
         return quorum;
-    }
-
-    void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, seats, quorum);
     }
 
     int members() {

@@ -13,7 +13,6 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -239,11 +238,6 @@ final class Follower implements Role {
     Rejection onGrant(Message.VoteResponse voteResponse) {
         electionTimer.onGrant(voteResponse);
         return null;
-    }
-
-    @Override
-    public void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, electionTimer);
     }
 
     @Override

@@ -67,9 +67,6 @@ public interface Host {
     /** Runs the task once everything appended or saved so far is durable. */
     void afterSync(Runnable task);
 
-    /** The same, for a task that will work on this shard's replica. */
-    void afterSync(int shard, Runnable task);
-
     /** The position of a stored entry, or null if it cannot be read. */
     @Nullable
     Position storedPosition(int shard, long index);

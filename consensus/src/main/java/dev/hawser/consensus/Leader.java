@@ -16,7 +16,6 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -213,12 +212,6 @@ final class Leader implements Role {
     private void reviewConfiguration() {
         configurationDue = true;
         replica.flushSoon();
-    }
-
-    @Override
-    public void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, unsealed, progresses);
-        Collections.addAll(parts, progresses);
     }
 
     @Override

@@ -15,7 +15,6 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -309,10 +308,5 @@ public final class RaftLog {
                 setTip(tip());
             }
         }
-    }
-
-    void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, activeConfiguration);
-        recent.addPrefetchTargets(parts);
     }
 }

@@ -4,8 +4,6 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
-import java.util.Collections;
-import java.util.List;
 
 /**
  * The positions of a replica's newest entries: those that it still needs, and as many before as there is room for.
@@ -100,9 +98,5 @@ final class RecentPositions {
 
     private int at(long index) {
         return ((int) index & (slots - 1)) * WORDS;
-    }
-
-    void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, ring);
     }
 }

@@ -23,8 +23,6 @@ import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +184,7 @@ public final class Replica {
 
     private void store(SealedBatch batch) {
         host.append(batch);
-        host.afterSync(shard, new Stored(this, log.lastIndex(), log.cuts()));
+        host.afterSync(new Stored(this, log.lastIndex(), log.cuts()));
     }
 
     private record Stored(Replica replica, long index, int cuts) implements Runnable {
@@ -290,14 +288,6 @@ public final class Replica {
             flushAsked = true;
             host.flushSoon(this);
         }
-    }
-
-    /** Adds the objects that an entry or an ack touches, so that a host can load them into the cache beforehand. */
-    public void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, incarnationState, incarnationState.incarnation());
-        log.addPrefetchTargets(parts);
-        ackTracker.addPrefetchTargets(parts);
-        role.addPrefetchTargets(parts);
     }
 
     /** Says all that has gathered since the last flush. */

@@ -87,7 +87,7 @@ public final class Engine {
             boolean firstBoot) {
         boot = platform.random().nextLong();
         ShardTable hosted = new ShardTable(directory.shardCount());
-        loop = new Loop(settings, platform, directory, store, hosted::peek);
+        loop = new Loop(settings, platform, directory, store);
         Proofs proofs = new Proofs(directory, settings.rememberedSignatures());
         failureDetector = new FailureDetector(loop, boot);
         flusher = new Flusher(loop, signer);

@@ -4,8 +4,6 @@ import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.loop.Prefetch;
-import dev.hawser.engine.loop.ShardTask;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.BadSignatureLimiter;
@@ -22,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes peers' frames through the gate, on the thread that brought them, and then to their places on the loop. */
 final class Inbound {
+    /** A turn of the loop ends only between tasks, so a long frame is split. */
+    private static final int MESSAGES_PER_TASK = 32;
+
     private final Loop loop;
     private final Gate gate;
     private final BadSignatureLimiter limiter;
@@ -53,12 +54,12 @@ final class Inbound {
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
         List<Verified> passed = gate.admit(from, frame);
-        for (int at = 0; at < passed.size(); at += Prefetch.WINDOW) {
-            List<Verified> some = List.copyOf(passed.subList(at, Math.min(passed.size(), at + Prefetch.WINDOW)));
+        for (int at = 0; at < passed.size(); at += MESSAGES_PER_TASK) {
+            List<Verified> some = List.copyOf(passed.subList(at, Math.min(passed.size(), at + MESSAGES_PER_TASK)));
             long bytes = Math.max((long) encodedBytes * some.size() / passed.size(), entryWeight(some));
             long arrivedAt = loop.platform.nanos();
             waitingBytes.addAndGet(bytes);
-            loop.post(ShardTask.forMessages(some, () -> take(some, bytes, arrivedAt)));
+            loop.post(() -> take(some, bytes, arrivedAt));
         }
         if (!passed.isEmpty() && loop.settings.syncBeforeSend()) {
             loop.platform.wake();

@@ -5,7 +5,6 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
@@ -24,7 +22,7 @@ public final class Flusher {
     private static final int FRAME_BYTES = 1 << 20;
     private static final int STATEMENTS_PER_SEAL = (1 << Seal.MAX_DEPTH) / Block.MAX_ENTRIES;
 
-    private record Sync(long ticket, long startedAt, List<Runnable> tasks, int[] shards) {}
+    private record Sync(long ticket, long startedAt, List<Runnable> tasks) {}
 
     private static final class Outgoing {
         final int node;
@@ -44,7 +42,6 @@ public final class Flusher {
     private final List<Hash> statements = new ArrayList<>();
     private final List<Consumer<Seal>> sealed = new ArrayList<>();
     private List<Runnable> afterSync = new ArrayList<>();
-    private IntStream.Builder syncing = IntStream.builder();
     private final WireWriter scratch = new WireWriter();
     private @Nullable EncodedMessage lastSent;
     private @Nullable Blocks blocks;
@@ -81,11 +78,6 @@ public final class Flusher {
     }
 
     public void afterSync(Runnable task) {
-        afterSync(Shards.DIRECTORY, task);
-    }
-
-    public void afterSync(int shard, Runnable task) {
-        syncing.add(shard);
         afterSync.add(task);
     }
 
@@ -160,7 +152,7 @@ public final class Flusher {
         while (!flushing.isEmpty()) {
             List<Replica> due = flushing;
             flushing = new ArrayList<>();
-            loop.prefetch.forEach(due.size(), i -> due.get(i).shard(), i -> due.get(i).flush());
+            due.forEach(Replica::flush);
         }
         steady.closeAll();
         sealAll();
@@ -175,8 +167,7 @@ public final class Flusher {
         long ticket = loop.store.flush();
         if (!afterSync.isEmpty()) {
             loop.counters.add(Counters.Kind.FLUSHES, 1);
-            syncs.add(new Sync(ticket, loop.now(), afterSync, syncing.build().toArray()));
-            syncing = IntStream.builder();
+            syncs.add(new Sync(ticket, loop.now(), afterSync));
             afterSync = new ArrayList<>(afterSync.size());
         }
     }
@@ -208,8 +199,7 @@ public final class Flusher {
         long synced = loop.store.synced();
         while (!syncs.isEmpty() && syncs.getFirst().ticket <= synced) {
             syncedAt = loop.now();
-            Sync sync = syncs.removeFirst();
-            loop.prefetch.forEach(sync.shards.length, i -> sync.shards[i], i -> sync.tasks.get(i).run());
+            syncs.removeFirst().tasks.forEach(Runnable::run);
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +24,8 @@ public final class Loop {
     public final Directory directory;
     public final Store store;
     public final Counters counters = new Counters();
-    public final Prefetch prefetch;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
-    private final ArrayDeque<Runnable> taken = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<String> alarms = new ArrayDeque<>();
     /** While the loop is gathering it will come back by itself, and waking it for each arrival would cost more. */
@@ -36,13 +33,11 @@ public final class Loop {
     private final AtomicBoolean failedRequest = new AtomicBoolean();
     private long now;
 
-    public Loop(Settings settings, Platform platform, Directory directory, Store store,
-            IntFunction<Prefetch.@Nullable Target> hosted) {
+    public Loop(Settings settings, Platform platform, Directory directory, Store store) {
         this.settings = settings;
         this.platform = platform;
         this.directory = directory;
         this.store = store;
-        prefetch = new Prefetch(hosted);
         now = platform.nanos();
     }
 
@@ -95,31 +90,13 @@ public final class Loop {
 
     /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */
     public void runPosted() {
-        while (!taken.isEmpty() || takeSome()) {
-            taken.remove().run();
+        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+            task.run();
             runDeferred();
             if (platform.nanos() - now > TURN_NANOS) {
                 return;
             }
         }
-    }
-
-    private boolean takeSome() {
-        int replicas = 0;
-        for (Runnable task; replicas < Prefetch.WINDOW && (task = inbox.poll()) != null;) {
-            taken.add(task);
-            replicas += task instanceof ShardTask shardTask ? shardTask.shards().length : 1;
-        }
-        for (Runnable task : taken) {
-            if (task instanceof ShardTask shardTask) {
-                prefetch.load(shardTask.parts());
-                for (int shard : shardTask.shards()) {
-                    prefetch.want(shard);
-                }
-            }
-        }
-        prefetch.load();
-        return !taken.isEmpty();
     }
 
     public void runDeferred() {
@@ -131,7 +108,7 @@ public final class Loop {
     /** Says whether arrivals need to wake the loop, and returns whether any are waiting. */
     public boolean rest(boolean linger) {
         lingering = linger;
-        return !inbox.isEmpty() || !taken.isEmpty();
+        return !inbox.isEmpty();
     }
 
     public void alarm(String message) {

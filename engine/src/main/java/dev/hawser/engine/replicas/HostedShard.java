@@ -6,7 +6,6 @@ import dev.hawser.consensus.Observer;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.loop.Prefetch;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
@@ -24,7 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica on this node, with the client requests that wait on it. */
-public final class HostedShard implements Observer, Prefetch.Target {
+public final class HostedShard implements Observer {
     /** Told on the loop what becomes of the replica, by which it settles the appends that wait on it. */
     public interface Listener {
         void onCommit();
@@ -34,8 +33,6 @@ public final class HostedShard implements Observer, Prefetch.Target {
 
         /** Whether something waits for a change that has already happened. */
         boolean waitInVain();
-
-        void addPrefetchTargets(List<Object> parts);
     }
 
     private record CommitWait(long index, Waits.Wait pause) {}
@@ -62,7 +59,6 @@ public final class HostedShard implements Observer, Prefetch.Target {
     /** The other node that leads, or 0: lets a misrouted append be turned away before it is hashed. */
     private volatile int ledBy;
     private boolean leading;
-    private Object[] parts = {};
 
     HostedShard(int id, ShardSet set, SavedReplica saved, long incarnationId,
             Function<HostedShard, Listener> listeners) {
@@ -73,33 +69,9 @@ public final class HostedShard implements Observer, Prefetch.Target {
         listener = listeners.apply(this);
         committed = saved.committed().index();
         firstCommit = committed;
-        relistParts();
-    }
-
-    /** For {@link Prefetch}. It may be out of date until the next tick, which costs only time. */
-    @Override
-    public Object[] parts() {
-        return parts;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private void relistParts() {
-        List<Object> now = new ArrayList<>(parts.length);
-        replica.addPrefetchTargets(now);
-        if (leading) {
-            listener.addPrefetchTargets(now);
-        }
-        boolean same = now.size() == parts.length;
-        for (int i = 0; same && i < parts.length; i++) {
-            same = now.get(i) == parts[i];
-        }
-        if (!same) {
-            parts = now.toArray();
-        }
     }
 
     /** The index through which the store's indexes are complete. */
-    @Override
     public long committed() {
         return committed;
     }
@@ -192,7 +164,6 @@ public final class HostedShard implements Observer, Prefetch.Target {
         if (answering != replica.answers() || ledBy != otherLeader() || listener.waitInVain()) {
             changed();
         }
-        relistParts();
         return replica.tick();
     }
 

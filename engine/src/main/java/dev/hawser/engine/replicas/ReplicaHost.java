@@ -200,11 +200,6 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void afterSync(int shard, Runnable task) {
-        flusher.afterSync(shard, task);
-    }
-
-    @Override
     public @Nullable Position storedPosition(int shard, long index) {
         Store.Slot slot = loop.store.slot(shard, index);
         return slot == null ? null : slot.position();

@@ -27,12 +27,6 @@ public final class ShardTable {
         return ordinal >= 0 && ordinal < byOrdinal.length() ? byOrdinal.get(ordinal) : null;
     }
 
-    /** On the loop, for a shard that exists. These loads may overlap each other. */
-    @Nullable
-    public HostedShard peek(int id) {
-        return byOrdinal.getPlain(Shards.ordinal(id));
-    }
-
     public List<HostedShard> all() {
         return all;
     }

@@ -45,14 +45,13 @@ public final class Timers implements FailureDetector.Affected {
     }
 
     private void tickDue(int from, int to) {
-        int[] ids = due.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray();
-        loop.prefetch.forEach(ids.length, i -> ids[i], i -> {
-            HostedShard shard = hosted.get(ids[i]);
-            due.clear(Shards.ordinal(ids[i]));
+        for (int id : due.get(from, to).stream().map(bit -> Shards.ofOrdinal(from + bit)).toArray()) {
+            HostedShard shard = hosted.get(id);
+            due.clear(Shards.ordinal(id));
             if (shard != null && shard.tick()) {
-                markDue(ids[i]);
+                markDue(id);
             }
-        });
+        }
     }
 
     /** Has a replica's timers run at the next tick. */

@@ -20,7 +20,6 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,15 +56,6 @@ public final class Appends implements HostedShard.Listener {
     /** The engine makes one of these the listener of every shard. */
     public static Appends of(HostedShard shard) {
         return (Appends) shard.listener;
-    }
-
-    /** See {@link Replica#addPrefetchTargets}. */
-    @Override
-    public void addPrefetchTargets(List<Object> parts) {
-        Collections.addAll(parts, this, proposed, quotas);
-        if (written != null) {
-            parts.add(written);
-        }
     }
 
     public void submit(PendingAppend append) {

@@ -12,7 +12,6 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.engine.loop.ShardTask;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ids.Id128;
@@ -238,8 +237,7 @@ public final class RequestHandler {
             pending.answer(loop.requestFailed(unexpected));
             return null;
         }
-        loop.post(ShardTask.forAppend(id, pending, unsequenced,
-                () -> shards.fairQueue.submit(unsequenced.tenantId(), () -> Appends.of(shard).submit(pending))));
+        loop.post(() -> shards.fairQueue.submit(unsequenced.tenantId(), () -> Appends.of(shard).submit(pending)));
         return null;
     }
 
