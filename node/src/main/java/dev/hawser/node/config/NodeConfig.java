@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * @param memoryBytes shared out among the caches and queues
  * @param failureTimeout how long a peer may be silent before its shards elect other leaders
  * @param repairGrace how long a peer may be away before its replicas are rebuilt elsewhere
- * @param networkThreads 0 to choose by the number of cores
+ * @param networkThreads 0 to choose by {@code cores}
  * @param cores this node's share of the machine, which paces its flushes
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
@@ -36,6 +36,13 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
     private static final long MIN_MEMORY = 4 << 20;
+
+    public NodeConfig {
+        // Each further thread is woken for less work, so a node takes four only with cores to spare: journal/blocks.md.
+        if (networkThreads == 0) {
+            networkThreads = Runtime.getRuntime().availableProcessors() < 4 ? 1 : cores < 8 ? 2 : 4;
+        }
+    }
 
     public static NodeConfig load(Path path) throws IOException {
         return load(path, 1);

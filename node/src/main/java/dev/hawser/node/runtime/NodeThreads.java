@@ -43,11 +43,10 @@ public final class NodeThreads implements AutoCloseable {
         bulkInTurns = new FairExecutor(bulk, bulkThreads);
     }
 
-    /** For a node that has the process to itself. {@code networkThreads} is 0 to choose by the number of cores. */
+    /** For a node that has the process to itself. */
     public static NodeThreads forOneNode(int networkThreads) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new NodeThreads(networkThreads > 0 ? networkThreads : Math.clamp(cores / 2, 1, 4), cores > 1 ? 1 : 0,
-                cores, 1);
+        return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1);
     }
 
     /** For several nodes in one process. They share threads, and nothing that they have verified. */
