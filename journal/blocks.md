@@ -141,6 +141,63 @@ What remains:
 - A follower that missed a block learns the commit by probing, which costs eight messages among five members for each such catch-up.
 - Seeds no longer make sealed batches of several entries, which only 0.1.0's data has. One script and the storage models do.
 
+## What it gained
+
+The target was 75 µs of all five nodes' CPU for an append at 100,000 a second, where a bare Java path takes 48 and 0.1.0 took
+188. **We reached about 130, and missed.** All runs have 4,096 shards, flat tenants, 2 KB events and no reads unless they say so.
+
+**Blocks by themselves,** against `b07053b`, in turn. The commit measured was the block path before format 2 and the new reads.
+
+| Five nodes on 32 cores, on disk, 90,000 offered, three runs | CPU µs | Served a second |
+|---|---|---|
+| 0.1.0 | 230, 192, 199 | 41,800; 43,400; 52,400 |
+| Blocks | 148, 158, 141 | 68,500; 70,300; 89,900 |
+
+The virtual disk's burst was spent in those runs, so they show the cost and not the capacity.
+
+| Five four-core machines, single runs | 0.1.0: p50 / p99 ms, CPU µs | Blocks |
+|---|---|---|
+| 30,000 a second | 22.8 / 99, 272 | 23.4 / 71, 241 |
+| 40,000 | some refused, 229 | 29.7 / 215, none refused, 190 |
+| 60,000 | not run | 55,000 served, 171 |
+
+**Where the CPU goes now,** as shares of the nodes' samples in async-profiler, by thread:
+
+| Threads | 32 cores | Four-core machines | Does |
+|---|---|---|---|
+| Links | 37 to 40% | 35% | Hashing is 7.6 points of the 40, and signatures 6. The rest is TLS, the kernel's sockets and wake-ups. |
+| Engine | 24% | 33% | The leader still makes objects for each append, and each replica keeps its state in several. |
+| Clients | 20% | 12% | TLS, decoding, the key, hashing and the look-up of the event's id. |
+| Index files | 10% | 4.5% | |
+| Log | 4% | 7% | |
+
+So our guess was wrong that per-entry consensus was most of the gap. Blocks removed about a quarter of the cost, and the engine is now
+only a quarter of what is left. The bare path runs an append from socket to log on one thread. We hand it from a client thread to the engine,
+to a link, to the peer's link and to its engine, and each hand-off is a wake-up and a cold cache.
+
+**Fewer threads,** by themselves. Files in memory, 100,000 a second, three runs each, at `413196fc`:
+
+| Threads for clients, and as many for peers | CPU µs | With reads | Runs with reads that held the limit |
+|---|---|---|---|
+| 4 | 141, 137, 148 | 193, 168, 174 | 0 of 3 |
+| **2** | 130, 130, and 191 while the host was busy | 211 (the same), 156, 151 | 2 of 3, at a p99 of 20 ms |
+
+A node now takes 2 unless it has eight cores to itself. Four on such a node is the old default, and was not measured again.
+
+**Tried, and not kept.** The first four are single runs of a throwaway build with switches, on a noisy host, so they only point a way.
+
+| Change | CPU µs | Why not |
+|---|---|---|
+| Linger 2.4 ms, not 1.2 | 111 from 130 | The p50 / p99 went from 8.1 / 15.5 to 13.3 / 24.2 ms, which leaves no room in the limit. |
+| Turn every 0.8 ms, and seal every third turn | 127 | No gain: signatures are not the cost. |
+| One thread for clients and peers together | 101 to 118 | A client's flood would delay commits. It suggests what one thread from socket to log would gain. |
+| The engine on a link's thread | | That thread was full at 78,000 a second. |
+| Prefetch a block's replicas before taking its entries (`6dd5900a`) | 132, 139, 134 and 136, 137, 141, beside 130 | No gain. With it went [the old prefetching](cache-misses.md), whose removal was not measured by itself. |
+
+In one disturbed run a cluster with no fault held 2,326 elections, when the host stalled its processes past the failure timeout.
+
+**Not built yet:** a shard's steady state in flat arrays, a leader that makes no objects for an append, and the core's effects as data.
+
 ## In the simulator
 
 At first 12 scripts failed because their filters never saw a block. We changed the simulator and not the scripts: it expands each block and ack from

@@ -1,5 +1,7 @@
 # The loop waits for memory
 
+The prefetching described here was deleted when [blocks](blocks.md#what-it-gained) replaced the path that it served.
+
 ## The problem, and how we knew
 
 The one thread that owns a node's replicas spent 12 to 16 µs on an entry, for very little arithmetic. The profile
