@@ -54,7 +54,9 @@ class RemovedSeedTest {
                     IntStream.of(1, 2, 3).forEach(cluster::stopNode);
                     assertThrows(HawserException.class, () -> client.withTimeout(Duration.ofSeconds(3)).append("acme",
                             "s", List.of(Event.json("b", "", "2"))));
-                    assertEquals(List.of(), List.copyOf(seen));
+                    // A seed that was silent is asked for its proof later, which tells it no key, tenant or event.
+                    assertEquals(List.of(),
+                            seen.stream().filter(request -> !(request instanceof Request.ProveRoutes)).toList());
                 }
             }
         }
