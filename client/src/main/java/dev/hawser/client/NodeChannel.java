@@ -101,7 +101,7 @@ final class NodeChannel implements NodeConnection.Listener {
         return trouble != null;
     }
 
-    /** Whether calls should go here. Asking about a failed node is what makes the link probe it again. */
+    /** Whether calls should go here. Asking about a failed node is what makes the channel probe it again. */
     boolean usable() {
         if (trouble != null && connection != null) {
             heard(connection);

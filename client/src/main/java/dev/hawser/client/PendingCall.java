@@ -25,7 +25,7 @@ final class PendingCall {
     final long deadline;
     final Consumer<Reply> onReply;
 
-    /** The same on every link, since a call is never unanswered twice on one. */
+    /** The same on every channel, since a call is never unanswered twice on one. */
     long id;
     int shard = NO_SHARD;
     /** The node to try next, or 0. */
@@ -41,14 +41,14 @@ final class PendingCall {
     /** For a lookup, the head under which it asks for a proof. */
     @Nullable
     DirectoryHead head;
-    /** Whether it is for one link only, and ends with that link's first setback. */
+    /** Whether it is for one channel only, and ends with that channel's first setback. */
     boolean probe;
     /** What goes on the wire. */
     Request outgoing;
     long sentAt;
     long wakeAt;
     boolean done;
-    /** The link whose answer the call is waiting for. */
+    /** The channel whose answer the call is waiting for. */
     @Nullable
     NodeChannel active;
     /** The lookup that the call is waiting for. */
@@ -61,7 +61,7 @@ final class PendingCall {
     @Nullable
     PendingCall newer;
 
-    /** Links that were too slow to wait for, but may still answer. */
+    /** Channels that were too slow to wait for, but may still answer. */
     private List<NodeChannel> abandoned = List.of();
     private boolean mayHaveRun;
 
@@ -114,7 +114,7 @@ final class PendingCall {
     }
 
     /**
-     * Ends the attempt on a link, and returns whether it was the one being waited for.
+     * Ends the attempt on a channel, and returns whether it was the one being waited for.
      *
      * @param ranOrMayHave false only for a refusal; after anything else, no mere failure of the call is definite
      */
@@ -128,7 +128,7 @@ final class PendingCall {
         return false;
     }
 
-    /** Goes back to waiting for an abandoned attempt on this link, if there is one. */
+    /** Goes back to waiting for an abandoned attempt on this channel, if there is one. */
     boolean resume(NodeChannel channel) {
         return !abandoned.isEmpty() && abandoned.remove(channel);
     }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One I/O thread's links to the nodes of the proven routes, and which of them a call should try next. */
+/** One I/O thread's channels to the nodes of the proven routes, and which of them a call should try next. */
 final class RoutingTable {
     private static final int MAX_SEEDS_ASKED = 8;
     /** Of a node's shards, how many with different members may be asked about it besides the directory. */
@@ -38,7 +38,7 @@ final class RoutingTable {
     private final List<NodeChannel> seeds = new ArrayList<>();
     /** The members, and nodes that are newer than the routes, which only an operator's recovery calls may use. */
     private IntObjectHashMap<NodeChannel> channels = new IntObjectHashMap<>();
-    /** Every link that can have a connection, those to nodes that have left included until they have closed. */
+    /** Every channel that can have a connection, those to nodes that have left included until they have closed. */
     private final Set<NodeChannel> dialled = new LinkedHashSet<>();
     private final Map<Integer, List<Integer>> witnessShards = new HashMap<>();
     private @Nullable ProvenRoutes proven;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * order: as objects, their cache misses were a third of the event loop's time.
  */
 final class AckTracker {
-    /** A seat's words: its node and seated nonce, then the index, nonce and standing of its newest matched ack. */
+    /** A seat's words: its node and seated incarnation id, then the index, id and status of its newest matched ack. */
     private static final int NODE = 0;
     private static final int SEATED_INCARNATION_ID = 1;
     private static final int INDEX = 2;
@@ -83,8 +83,8 @@ final class AckTracker {
         matched(find(node), index, incarnation.incarnationId(), Quorum.provenRecoveryStatus(node, incarnation, peers));
     }
 
-    /** The same, from a node that is sure. */
-    void matchedSure(int node, long index, long incarnationId) {
+    /** The same, from a node that is recovered. */
+    void matchedRecovered(int node, long index, long incarnationId) {
         matched(find(node), index, incarnationId, RecoveryStatus.RECOVERED);
     }
 
@@ -96,7 +96,7 @@ final class AckTracker {
         }
     }
 
-    /** The nonce that the newest configuration seats for a node; 0 if it seats none. */
+    /** The incarnation id that the newest configuration seats for a node; 0 if it seats none. */
     long seatedIncarnationId(int node) {
         int at = find(node);
         return at < 0 ? 0 : seats[at + SEATED_INCARNATION_ID];

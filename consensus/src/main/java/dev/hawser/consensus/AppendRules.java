@@ -20,7 +20,7 @@ final class AppendRules {
     private AppendRules() {}
 
     /**
-     * Checks a run that the gate has passed, in its place: after {@code before}, with {@code activeConfiguration} in
+     * Checks a sealed batch that the gate has passed, in its place: after {@code before}, with {@code activeConfiguration} in
      * force.
      */
     static @Nullable Rejection check(ActiveConfiguration activeConfiguration, Position before, SealedBatch batch,

@@ -72,7 +72,7 @@ final class Checkpoints {
                 continue;
             }
             if (node == replica.host.self()) {
-                onAsk(node, gathering.body);
+                onCosignRequest(node, gathering.body);
             } else {
                 replica.host.send(node, new Message.CosignRequest(replica.shard, gathering.body));
             }
@@ -80,7 +80,7 @@ final class Checkpoints {
     }
 
     @Nullable
-    Rejection onAsk(int from, CheckpointBody body) {
+    Rejection onCosignRequest(int from, CheckpointBody body) {
         if (!voters(body).contains(replica.host.self())) {
             return Rejection.UNORDERED_ROSTER;
         }

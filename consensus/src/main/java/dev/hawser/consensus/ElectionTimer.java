@@ -89,7 +89,7 @@ final class ElectionTimer {
         }
     }
 
-    void onGrant(Message.VoteResponse voteResponse) {
+    void onVoteResponse(Message.VoteResponse voteResponse) {
         if (campaign != null) {
             campaign.count(voteResponse.ballot(), voteResponse.vote());
         }
@@ -191,7 +191,7 @@ final class ElectionTimer {
         standAt = time;
     }
 
-    /** Without a sure majority everyone must vote, which after a restart is slow, so the gaps are wider. */
+    /** Without a majority that counts, everyone must vote, which after a restart is slow, so the gaps are wider. */
     private long stagger() {
         return isRecovered() ? host.timing().stagger() : host.timing().failure();
     }

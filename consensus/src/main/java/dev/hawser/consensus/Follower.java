@@ -235,8 +235,8 @@ final class Follower implements Role {
     }
 
     @Nullable
-    Rejection onGrant(Message.VoteResponse voteResponse) {
-        electionTimer.onGrant(voteResponse);
+    Rejection onVoteResponse(Message.VoteResponse voteResponse) {
+        electionTimer.onVoteResponse(voteResponse);
         return null;
     }
 

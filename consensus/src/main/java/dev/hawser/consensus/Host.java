@@ -43,7 +43,7 @@ public interface Host {
     /** Asks for one call of {@link Replica#flush()} at the start of the next flush. */
     void flushSoon(Replica replica);
 
-    /** Stores a run, dropping the shard's entries from its first index on. */
+    /** Stores a sealed batch, dropping the shard's entries from its first index on. */
     void append(SealedBatch batch);
 
     /** Stores an entry of a block at the end of its shard's log. */
@@ -72,7 +72,7 @@ public interface Host {
     Position storedPosition(int shard, long index);
 
     /**
-     * Reads a batch of runs for a node that is behind, when its link has room. The batch is empty if the read failed.
+     * Reads sealed batches for a node that is behind, when its link has room. It gets none if the read failed.
      *
      * @param pastTerm read on until an entry of a later term than this, even past the usual size
      */

@@ -25,19 +25,19 @@ final class Inbox {
                     follower -> follower.onAppend(from, append));
             case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
                     follower -> follower.onResign(resign));
-            case Message.AnnounceTerm show -> onShowTerm(replica, from.node(), show);
+            case Message.AnnounceTerm announce -> onAnnounceTerm(replica, from.node(), announce);
             case Message.VoteRequest voteRequest -> Voter.onVoteRequest(replica, voteRequest);
             case Message.VoteResponse voteResponse ->
-                replica.role() instanceof Follower follower ? follower.onGrant(voteResponse) : null;
+                replica.role() instanceof Follower follower ? follower.onVoteResponse(voteResponse) : null;
             case Message.Probe probe -> {
                 replica.host.send(from.node(), replica.ack(-1, false, probe.id()));
                 yield null;
             }
-            case Message.CosignRequest ask -> replica.checkpoints().onAsk(from.node(), ask.body());
+            case Message.CosignRequest ask -> replica.checkpoints().onCosignRequest(from.node(), ask.body());
             case Message.Cosignature cosignature ->
                 replica.checkpoints().onCosignature(cosignature.body(), cosignature.seal());
             case Message.CheckpointMessage checkpointMessage ->
-                onProven(replica, checkpointMessage.checkpoint().body().position());
+                onCheckpoint(replica, checkpointMessage.checkpoint().body().position());
             default -> Rejection.MALFORMED;
         };
     }
@@ -95,18 +95,18 @@ final class Inbox {
         return null;
     }
 
-    private static @Nullable Rejection onShowTerm(Replica replica, int from, Message.AnnounceTerm show) {
-        long shown = show.proof().ballot().term();
+    private static @Nullable Rejection onAnnounceTerm(Replica replica, int from, Message.AnnounceTerm announce) {
+        long shown = announce.proof().ballot().term();
         Rejection rejection = shown < replica.term()
                 ? Terms.refuse(replica, from, shown)
-                : Terms.learn(replica, show.proof());
+                : Terms.learn(replica, announce.proof());
         if (rejection == null && replica.leader() == from && replica.role() instanceof Follower follower) {
-            follower.onProbe(show.sent());
+            follower.onProbe(announce.sent());
         }
         return rejection;
     }
 
-    private static @Nullable Rejection onProven(Replica replica, Position position) {
+    private static @Nullable Rejection onCheckpoint(Replica replica, Position position) {
         if (replica.log.holds(position)) {
             replica.commit(position.index());
         }

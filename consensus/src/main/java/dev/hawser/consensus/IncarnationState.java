@@ -55,7 +55,7 @@ final class IncarnationState {
         speakAs(newcomer(host.random()));
     }
 
-    /** Becomes sure once it holds a committed entry that admits it, and the directory that this entry names. */
+    /** Becomes recovered once it holds a committed entry that seats it, and the directory that this entry names. */
     void review() {
         if (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED || clearingBlank) {
             return;
@@ -65,7 +65,7 @@ final class IncarnationState {
                 && log.synced().index() >= admitting.index()
                 && host.membership().version() >= admitting.control().directoryVersion()) {
             if (replica.hardState().blank()) {
-                // Once sure it may be made a voter, and one that restarted as blank could leave its set no quorum.
+                // Once recovered it may be made a voter, and one that restarted as empty could leave its set no quorum.
                 clearingBlank = true;
                 replica.save(replica.hardState().withBlank(false));
                 host.afterSync(() -> {
@@ -86,7 +86,7 @@ final class IncarnationState {
         }
         if (!vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.UNVERIFIED
                 || incarnation.recoveryStatus() == RecoveryStatus.VOUCHED)) {
-            // A nonce that has lost its seat is never taken up again.
+            // An incarnation id that has lost its seat is never taken up again.
             speakAs(new Incarnation(incarnation.incarnationId() == vouch.boot() ? vouch.boot() : vouch.incarnationId(),
                     RecoveryStatus.VOUCHED));
             return true;

@@ -59,7 +59,7 @@ final class Leader implements Role {
         replica.flushSoon();
     }
 
-    /** Whether it is sure, and has committed all that came before its term. */
+    /** Whether it is recovered, and has committed all that came before its term. */
     boolean isReady() {
         return ready;
     }
@@ -162,11 +162,11 @@ final class Leader implements Role {
         afterAck(ack.incarnation().recoveryStatus());
     }
 
-    /** For an entry in this log, from a member that is sure. */
-    void onSureAck(int from, long index, long incarnationId) {
+    /** For an entry in this log, from a member that is recovered. */
+    void onRecoveredAck(int from, long index, long incarnationId) {
         Progress progress = progress(from);
         if (progress != null) {
-            progress.onSureAck(index, incarnationId);
+            progress.onRecoveredAck(index, incarnationId);
             afterAck(RecoveryStatus.RECOVERED);
         }
     }
@@ -200,7 +200,7 @@ final class Leader implements Role {
 
     private void becomeReady() {
         if (!ready && log.committed().term() == replica.term()) {
-            // A leader that a sure majority elected while it was itself unsure has yet to seat itself.
+            // A leader that a majority elected before it had itself recovered has yet to seat itself.
             reviewConfiguration();
             if (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED) {
                 ready = true;

@@ -5,16 +5,16 @@ import dev.hawser.protocol.quorum.Checkpoint;
 
 /** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
 public interface Observer {
-    /** Everything through this index, the end of a run, is committed. */
+    /** Everything through this index, the end of a sealed batch, is committed. */
     void committed(long index);
 
-    /** The leader, this replica's role or its standing may have changed. */
+    /** The leader, this replica's role or its recovery status may have changed. */
     void changed();
 
     /** As leader: a new generation has taken over, and the directory does not know yet. */
     void settled(Checkpoint checkpoint);
 
-    /** The leader sealed this run, and also the different entry that this replica holds at {@code index}. */
+    /** The leader sealed this batch, and also the different entry that this replica holds at {@code index}. */
     void equivocated(SealedBatch batch, long index);
 
     /** Another incarnation of this node has taken its seat: two processes may be running with one identity. */

@@ -63,7 +63,7 @@ final class Progress {
         return true;
     }
 
-    void onSureAck(long index, long incarnationId) {
+    void onRecoveredAck(long index, long incarnationId) {
         if (incarnation == null || incarnation.incarnationId() != incarnationId
                 || incarnation.recoveryStatus() != RecoveryStatus.RECOVERED) {
             hear(new Incarnation(incarnationId, RecoveryStatus.RECOVERED));
@@ -101,7 +101,7 @@ final class Progress {
 
     void rewind(Ack ack, boolean held) {
         long after = held ? ack.synced().index() : ack.resendAfter();
-        // Each run that was in flight when the gap opened brings the same request.
+        // Each sealed batch that was in flight when the gap opened brings the same request.
         boolean repeat = after == rewoundTo && host.now() - rewoundAt < host.resendAfter();
         if (ack.resendAfter() >= 0 && after <= log.lastIndex() && !repeat) {
             sent = after;
@@ -192,7 +192,7 @@ final class Progress {
         return matched >= log.activeConfiguration().index() && matched + NEAR_ENTRIES >= log.committedIndex();
     }
 
-    /** Healthy, sure, near and no shorter of space than the rest: fit to lead, or to be counted on in a new majority. */
+    /** Healthy, recovered, near and no shorter of space than the rest: fit to lead, or to be counted on in a new majority. */
     boolean isFit() {
         return incarnation != null && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
                 && log.configuration().seats(node, incarnation.incarnationId())

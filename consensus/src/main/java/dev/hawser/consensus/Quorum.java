@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule for enough voices, used for commits, elections, reads and a leader's own check. Either a majority of
- * the voters are sure of their past, or every voter is present and only a minority have lost their disks. During a
+ * the voters are recovered or vouched for, or every voter is present and only a minority have lost their disks. During a
  * joint change each set must satisfy the same one of these by itself.
  */
 final class Quorum {
@@ -40,7 +40,7 @@ final class Quorum {
         return (proven == RecoveryStatus.RECOVERED && holdsSeat) || proven == RecoveryStatus.VOUCHED;
     }
 
-    /** An unproven vouch says no more than that the replica is unsure. */
+    /** An unproven vouch says no more than that the replica is unverified. */
     static RecoveryStatus provenRecoveryStatus(int node, Incarnation incarnation, @Nullable Peers peers) {
         boolean unproven = incarnation.recoveryStatus() == RecoveryStatus.VOUCHED && peers != null
                 && !peers.vouched(node, incarnation.incarnationId());
@@ -51,7 +51,7 @@ final class Quorum {
         return incarnationId == seatedIncarnationId && incarnationId != 0;
     }
 
-    /** For reads: only a sure majority will do. */
+    /** For reads: only a majority of voices that count will do. */
     boolean confirms(IntFunction<@Nullable Incarnation> incarnationOf, Peers peers) {
         return isMajority(seats(member -> {
             Incarnation incarnation = incarnationOf.apply(member.node());

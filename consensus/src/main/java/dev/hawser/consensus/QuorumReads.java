@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Proves reads fresh. A follower can commit before its leader, so asking the leader is not enough. A round asks every
- * member for its last synced entry, and ends when this replica has committed as far as each of a sure majority. Any
+ * member for its last synced entry, and ends when this replica has committed as far as each of a majority that counts. Any
  * earlier commit is in one of those logs. An answer counts only if its hash is in this log, so a number that is too
  * high or too low only makes its sender's voice useless.
  */

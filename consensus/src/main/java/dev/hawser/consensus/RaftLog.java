@@ -195,7 +195,7 @@ public final class RaftLog {
         return index == committedIndex || (index > committedIndex && recent.endsRun(index));
     }
 
-    /** Adds a run in place of any entries from its first index on. */
+    /** Adds a sealed batch in place of any entries from its first index on. */
     void append(SealedBatch batch) {
         long before = batch.first().index() - 1;
         Invariant.check(before <= lastIndex && canCutAfter(before), "a run starts where another ends");
@@ -242,7 +242,7 @@ public final class RaftLog {
 
     /**
      * Notes a sync that began after {@code cutsThen} cuts, and returns whether it counts. After a later cut, the disk
-     * may hold the cut and not yet what followed it, even if that is the same run again.
+     * may hold the cut and not yet what followed it, even if that is the same batch again.
      */
     boolean markSynced(long index, int cutsThen) {
         if (cuts == cutsThen) {
@@ -251,7 +251,7 @@ public final class RaftLog {
         return cuts == cutsThen;
     }
 
-    /** The index before the run that holds an uncommitted entry. */
+    /** The index before the sealed batch that holds an uncommitted entry. */
     public long beforeRunOf(long index) {
         long before = index - 1;
         while (!canCutAfter(before)) {
@@ -260,7 +260,7 @@ public final class RaftLog {
         return before;
     }
 
-    /** The store keeps the lost entries until a run takes their place. */
+    /** The store keeps the lost entries until a sealed batch takes their place. */
     void loseAfter(long index, @Nullable SignedHead newHead) {
         cutAfter(index);
         setTip(newHead);
@@ -276,7 +276,7 @@ public final class RaftLog {
         syncedIndex = Math.min(syncedIndex, index);
     }
 
-    /** Commits every whole run through {@code index}, and returns whether that is news. */
+    /** Commits every whole sealed batch through {@code index}, and returns whether that is news. */
     boolean commit(long index) {
         long end = index;
         while (end > committedIndex && !recent.endsRun(end)) {

@@ -11,7 +11,7 @@ import dev.hawser.protocol.log.Block;
  */
 final class RecentPositions {
     private static final int FEW = 4;
-    /** A slot's words: the term doubled, plus one if the entry ends a run; then the four of the hash. */
+    /** A slot's words: the term doubled, plus one if the entry ends a sealed batch; then the four of the hash. */
     private static final int WORDS = 5;
 
     private long[] ring = new long[FEW * WORDS];
@@ -19,7 +19,7 @@ final class RecentPositions {
     private long first;
     private long last;
 
-    /** Starts with the end of a run. */
+    /** Starts with the end of a sealed batch. */
     RecentPositions(Position start) {
         first = start.index();
         add(start, true, first);
@@ -31,7 +31,7 @@ final class RecentPositions {
         position.hash().copyTo(ring, at + 1);
     }
 
-    /** The same for an entry of a block, which is a run by itself. */
+    /** The same for an entry of a block, which is a sealed batch by itself. */
     void add(Block block, int entry, long needed) {
         int at = extend(block.term(entry), block.index(entry), true, needed);
         System.arraycopy(block.hashes(), entry * MerkleTree.WORDS, ring, at + 1, MerkleTree.WORDS);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's part in one shard: Raft in which no number is taken on trust. It does no I/O and has no clock, thread or
  * random source of its own. This class holds the term and the commit. Messages come in through {@link Inbox}, and the
- * seat and the roles do the rest.
+ * {@link IncarnationState} and the roles do the rest.
  */
 public final class Replica {
     final int shard;
@@ -96,7 +96,7 @@ public final class Replica {
         observer.changed();
     }
 
-    /** Adds a checked run to the log. */
+    /** Adds a checked batch to the log. */
     void append(SealedBatch batch) {
         // A seat that was only in the entries being replaced was never another's to take.
         RaftLog.ActiveConfiguration before = log.activeConfigurationAt(batch.first().index() - 1);
@@ -145,16 +145,16 @@ public final class Replica {
             return;
         }
         if (role instanceof Leader leading) {
-            leading.onSureAck(from.node(), index, incarnationId);
+            leading.onRecoveredAck(from.node(), index, incarnationId);
         }
         if (news) {
-            ackTracker.matchedSure(from.node(), index, incarnationId);
+            ackTracker.matchedRecovered(from.node(), index, incarnationId);
             deriveCommit();
         }
     }
 
     /**
-     * The nonce that the configuration at an entry seats for a node; 0 if there is none, or that configuration is
+     * The incarnation id that the configuration at an entry seats for a node; 0 if there is none, or that configuration is
      * forgotten.
      */
     private long incarnationIdAt(long index, int node) {
@@ -197,9 +197,9 @@ public final class Replica {
     }
 
     /**
-     * Gives up an uncommitted tail that the disk has damaged, and with it the standing to count in a majority.
+     * Gives up an uncommitted tail that the disk has damaged, and with it the right to count in a majority.
      *
-     * @param tip of the entry at {@code index}, which ends a run
+     * @param tip of the entry at {@code index}, which ends a sealed batch
      */
     public void loseEntriesAfter(long index, @Nullable SignedHead tip) {
         if (index < log.last().index() && log.canCutAfter(index)) {
@@ -404,7 +404,7 @@ public final class Replica {
         return role.isLed();
     }
 
-    /** Whether this replica may answer clients: it is sure, and not on its way out of the shard. */
+    /** Whether this replica may answer clients: it is recovered, and not on its way out of the shard. */
     public boolean answers() {
         Configuration configuration = log.committedConfiguration();
         return incarnation().recoveryStatus() == RecoveryStatus.RECOVERED

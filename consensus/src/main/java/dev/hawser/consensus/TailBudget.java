@@ -17,7 +17,7 @@ import java.util.function.IntConsumer;
  * prove any of it. So each sender has a ration for all its shards, and one that abuses it holds up only those.
  */
 public final class TailBudget {
-    /** About what the replica and the store keep of an entry that is alone in its run. */
+    /** About what the replica and the store keep of an entry that is alone in its sealed batch. */
     private static final int ENTRY_BYTES = 250;
     private static final int EVENT_BYTES = 16;
     /** Nearly every append is this small and lands on a tail this short. It is not counted, and never refused. */

@@ -49,7 +49,7 @@ final class Voter {
         return null;
     }
 
-    /** An unsure winner names the directory version that all must reach, so it must not know less than a voter. */
+    /** An unrecovered winner names the directory version that all must reach, so it must not know less than a voter. */
     private static boolean deserves(Replica replica, Message.VoteRequest voteRequest) {
         return voteRequest.ballot().last().isAtLeast(replica.log.last())
                 && (!voteRequest.ballot().preVote()

@@ -10,7 +10,7 @@ import java.util.List;
  * One node's own view of itself, for status and metrics.
  *
  * @param boot what a {@code Vouch} for this run of the node must name
- * @param ready whether every replica here is sure, or is still joining its shard
+ * @param ready whether every replica here is recovered, or is still joining its shard
  * @param unreachable shard peers that this node and they do not both hear
  * @param diskTrouble empty if the disk is well
  * @param clientPortUnreachable whether most of those who probe this node's client port get no answer

@@ -39,7 +39,7 @@ public final class DirectoryWriter {
     private static final int MAX_WAITING_REPORTS = 256;
     private static final int MAX_REPORT_BYTES = 4096;
     private static final int REPORTS_PER_PEER_PER_SECOND = 1024;
-    /** Keeps a run below the weight at which followers refuse it. */
+    /** Keeps a sealed batch below the weight at which followers refuse it. */
     private static final int MAX_BATCH_BYTES = 3 << 20;
 
     private record Submitted(long index, Consumer<Reply> reply, long at) {}

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one tenant from filling the links and disks that all share. Once an append is proposed, everything after it
  * waits for it, so a heavy tenant's excess waits here instead. Its window follows how long its appends take to commit.
- * Nothing is refused here: what waits counts at the door, whose {@link Admission} bounds it.
+ * Nothing is refused here: what waits still counts in {@link Admission}, which bounds it.
  */
 public final class FairQueue {
     /** Any tenant may have this much proposed, and on top of it an eighth of what all have. */

@@ -16,11 +16,11 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Sends stored runs to members that are behind, and only as fast as each of them works.
- * Old runs each cost the receiver a signature, so a link full of them would hold up live entries for seconds. A probe
+ * Sends stored batches to members that are behind, and only as fast as each of them works.
+ * Old batches each cost the receiver a signature, so a link full of them would hold up live entries for seconds. A probe
  * therefore follows each read's batches, and only its echo lets another read start.
  *
- * <p>Shards that are behind together go through the log together, oldest entries first. The runs of one flush are then
+ * <p>Shards that are behind together go through the log together, oldest entries first. The batches of one flush are then
  * read while they are in the cache, and arrive while the receiver remembers their shared signature.
  */
 public final class CatchUp {
@@ -29,7 +29,7 @@ public final class CatchUp {
     /** With no appends to delay, a longer queue keeps the receiver's threads fed. */
     private static final int IDLE_TASKS_PER_PEER = 8;
 
-    /** The runs that all of a lane's shards read in one round. */
+    /** The sealed batches that all of a lane's shards read in one round. */
     private static final int ROUND_RUNS = 8192;
     /** So often, a read serves the newest entries instead: a shard that is nearly level must not wait for a copy. */
     private static final int NEWEST_EVERY = 8;

@@ -7,14 +7,14 @@ import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads the batches of runs that {@link CatchUp} sends. It may wait for the disk, so it never runs on the loop. */
+/** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, so it never runs on the loop. */
 final class CatchUpReader {
     private static final int BATCH_BYTES = 256 << 10;
     /** A shard has one read at a time, so one that is copied alone needs larger ones. */
     private static final int LONE_BATCH_BYTES = 1 << 20;
     /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
     private static final int MAX_BATCH_BYTES = 12 << 20;
-    /** What a run counts as at least, for its signature. */
+    /** What a sealed batch counts as at least, for its signature. */
     private static final int LEAST_RUN_BYTES = 2048;
     static final int MOST_RUNS = BATCH_BYTES / LEAST_RUN_BYTES;
 

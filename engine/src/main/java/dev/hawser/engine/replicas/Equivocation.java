@@ -18,7 +18,7 @@ final class Equivocation {
                         + "; run `hawser keys revoke` for it. Evidence: " + evidence(batch) + " " + evidence(held)));
     }
 
-    /** A run's headers and seal prove what was signed, and show none of a tenant's data. */
+    /** A sealed batch's headers and seal prove what was signed, and show none of a tenant's data. */
     private static String evidence(@Nullable SealedBatch run) {
         if (run == null) {
             return "(unreadable)";

@@ -138,7 +138,7 @@ public final class Repairs {
             if (leader == 0) {
                 return;
             }
-            // The hashes do not cover the seal, and a run under any other node's could never be sent on or audited.
+            // The hashes do not cover the seal, and a sealed batch under any other node's could never be sent on or audited.
             if (batch.seal().node() != leader) {
                 loop.counters.rejections().count(from, Rejection.NOT_LEADER);
             } else if (!loop.store.repair(batch)) {
@@ -149,7 +149,7 @@ public final class Repairs {
         });
     }
 
-    /** Who led the run's term, as the first entry of that term in this log says; 0 if that cannot be read. */
+    /** Who led the batch's term, as the first entry of that term in this log says; 0 if that cannot be read. */
     private int leaderOf(SealedBatch batch) {
         try {
             long opening = 1;

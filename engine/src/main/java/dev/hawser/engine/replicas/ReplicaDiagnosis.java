@@ -15,7 +15,7 @@ public final class ReplicaDiagnosis {
         return shard == Shards.DIRECTORY ? "the directory" : "shard " + shard;
     }
 
-    /** Empty if the replica is sure and led. */
+    /** Empty if the replica is recovered and led. */
     public static String of(Replica replica, FailureDetector failureDetector) {
         RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
         String name = name(replica.shard());

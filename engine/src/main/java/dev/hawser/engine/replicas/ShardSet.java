@@ -155,7 +155,7 @@ public final class ShardSet {
         anyRecovered = true;
     }
 
-    /** Once any replica is sure, this node's directory is no older than the cluster's was when this node started. */
+    /** Once any replica is recovered, this node's directory is no older than the cluster's was when this node started. */
     public boolean anyRecovered() {
         return anyRecovered;
     }

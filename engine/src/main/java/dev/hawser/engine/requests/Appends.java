@@ -108,10 +108,10 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private AppendLookup lookup(PendingAppend append) {
-        if (append.precedents == null || !stillHold(append.precedents, append.unsequenced)) {
-            append.precedents = AppendLookup.of(loop.store, shard, append.unsequenced);
+        if (append.lookup == null || !stillHold(append.lookup, append.unsequenced)) {
+            append.lookup = AppendLookup.of(loop.store, shard, append.unsequenced);
         }
-        return append.precedents;
+        return append.lookup;
     }
 
     private boolean stillHold(AppendLookup lookup, UnsequencedAppend unsequenced) {
@@ -183,7 +183,7 @@ public final class Appends implements HostedShard.Listener {
         }
         append.stored = overlap.prefix();
         append.unsequenced = rest;
-        append.precedents = AppendLookup.ahead(loop.store, shard, rest);
+        append.lookup = AppendLookup.ahead(loop.store, shard, rest);
         loop.post(() -> set.fairQueue.submit(rest.tenantId(), () -> submit(append)));
         return null;
     }

@@ -36,7 +36,7 @@ final class Overlap {
 
     /**
      * @param committed entries after it are ignored, so that all the lookups see one state of the log
-     * @param prefix the events that came before the draft's in the request, and are known to be stored
+     * @param prefix the events that came before this append's in the request, and are known to be stored
      */
     Overlap(Store store, int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
         this.store = store;

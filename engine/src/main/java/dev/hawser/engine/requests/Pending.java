@@ -6,7 +6,7 @@ import dev.hawser.directory.Directory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A client's request that has passed the door, and is answered exactly once. One thread has it at a time. */
+/** A client's request that has passed {@link RequestHandler}, and is answered exactly once. One thread has it at a time. */
 class Pending {
     private final Directory directory;
     private final @Nullable String key;

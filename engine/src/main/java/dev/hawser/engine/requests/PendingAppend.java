@@ -23,7 +23,7 @@ public final class PendingAppend extends Pending {
     /** Whether this replica has been proved fresh since the request came, as a refusal about the log requires. */
     boolean provedFresh;
     @Nullable
-    AppendLookup precedents;
+    AppendLookup lookup;
     /** For the save of a position: the version that it may follow, or -1. */
     long checkedAgainst = -1;
     long lastVersion;

@@ -232,7 +232,7 @@ public final class RequestHandler {
             reply.accept(answer);
         }, unsequenced, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
         try {
-            pending.precedents = AppendLookup.ahead(loop.store, shard, unsequenced);
+            pending.lookup = AppendLookup.ahead(loop.store, shard, unsequenced);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return null;

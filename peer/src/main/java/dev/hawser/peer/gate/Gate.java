@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a peer's bytes into verified messages. It checks all that needs no replica's state: the encoding, the sender's
  * right to speak, bindings, hash links, seals and majorities. The replica checks the rest before it changes anything.
- * Thread-safe, so that this work stays on the network threads.
+ * Thread-safe, so that this work stays on the links' threads.
  */
 public final class Gate {
     /** Which shards this node and one peer both host. Those found are remembered for one version of the directory. */
@@ -147,7 +147,7 @@ public final class Gate {
             case Message.Ack ack -> ack.synced().term() > ack.term() ? Rejection.FALSE_ACK : null;
             case Message.Append append -> checkAppend(append);
             case Message.Entries entries -> checkBlock(from, entries);
-            case Message.AnnounceTerm show -> checkProof(show.shard(), show.proof());
+            case Message.AnnounceTerm announce -> checkProof(announce.shard(), announce.proof());
             case Message.VoteRequest voteRequest -> checkVoteRequest(from, voteRequest);
             case Message.VoteResponse voteResponse -> voteResponse.ballot().shard() != voteResponse.shard()
                     ? Rejection.WRONG_SHARD
@@ -161,7 +161,7 @@ public final class Gate {
                 checkpointMessage.checkpoint().body().shard() != checkpointMessage.shard()
                         ? Rejection.WRONG_SHARD
                         : proofs.check(checkpointMessage.checkpoint());
-            case Message.RepairResponse repairResponse -> checkRun(repairResponse.shard(), repairResponse.batch());
+            case Message.RepairResponse repairResponse -> checkBatch(repairResponse.shard(), repairResponse.batch());
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
                     : proofs.check(vouched.vouch());
@@ -177,7 +177,7 @@ public final class Gate {
     private @Nullable Rejection checkBlock(int from, Message.Entries entries) {
         Block block = entries.block();
         int depth = Integer.SIZE - Integer.numberOfLeadingZeros(block.size() - 1);
-        // Each entry must be able to leave the block as a run that the gate would pass.
+        // Each entry must be able to leave the block as a sealed batch that the gate would pass.
         if (depth + entries.seal().path().size() > Seal.MAX_DEPTH
                 || block.weight() + SealedBatch.OVERHEAD_WEIGHT > SealedBatch.MAX_WEIGHT
                 || entries.skipped().length() > block.size()
@@ -240,7 +240,7 @@ public final class Gate {
     private @Nullable Rejection checkAppend(Message.Append append) {
         Position before = null;
         for (SealedBatch batch : append.batches()) {
-            Rejection rejection = checkRun(append.shard(), batch);
+            Rejection rejection = checkBatch(append.shard(), batch);
             if (rejection != null) {
                 return rejection;
             }
@@ -268,7 +268,7 @@ public final class Gate {
         return true;
     }
 
-    private @Nullable Rejection checkRun(int shard, SealedBatch batch) {
+    private @Nullable Rejection checkBatch(int shard, SealedBatch batch) {
         if (batch.weight() > SealedBatch.MAX_WEIGHT) {
             return Rejection.MALFORMED;
         }

@@ -128,7 +128,7 @@ public record Frame(Hash cluster, List<Message> messages) {
         return switch (in.u8()) {
             case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Incarnation.read(in), in.number() - 1,
                     in.bool(), in.number());
-            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readRun));
+            case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readBatch));
             case 2 -> new AnnounceTerm(Shards.read(in), in.number(), ElectionCertificate.read(in));
             case 3 -> new Probe(Shards.read(in), in.number());
             case 4 -> new VoteRequest(Shards.read(in), Ballot.read(in), in.optional(SignedHead::read),
@@ -139,7 +139,7 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 8 -> new Cosignature(Shards.read(in), CheckpointBody.read(in), Seal.read(in));
             case 9 -> new CheckpointMessage(Shards.read(in), Checkpoint.read(in));
             case 10 -> new RepairRequest(Shards.read(in), in.number());
-            case 11 -> new RepairResponse(Shards.read(in), entries.readRun(in));
+            case 11 -> new RepairResponse(Shards.read(in), entries.readBatch(in));
             case 12 -> new Pull(in.number());
             case 13 -> new Deltas(in.list(1 << 12, from -> Delta.read(from, entries)));
             case 14 -> new Vouched(Vouch.read(in));

@@ -19,7 +19,7 @@ final class FrameEntries implements Function<WireReader, Entry> {
         this.cluster = cluster;
     }
 
-    SealedBatch readRun(WireReader in) {
+    SealedBatch readBatch(WireReader in) {
         SealedBatch batch = SealedBatch.read(in, this);
         lastSeal = lastSeal == null ? batch.seal() : batch.seal().sharing(lastSeal);
         return new SealedBatch(batch.entries(), lastSeal);

@@ -29,7 +29,7 @@ public sealed interface Message {
         int shard();
     }
 
-    /** Runs from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
+    /** Sealed batches from the leader of {@code term}. There is no commit index: each replica works that out from acks. */
     record Append(int shard, long term, List<SealedBatch> batches) implements ForShard {
         @Override
         public int entryWeight() {
@@ -55,7 +55,7 @@ public sealed interface Message {
 
     /**
      * For each entry of the block that is not excluded, stands for an {@link Ack} of that entry, in its term, by the
-     * sure incarnation that the configuration at that entry seats.
+     * recovered incarnation that the configuration at that entry seats.
      */
     record BlockAck(Hash root, BitSet excluded) implements Message {}
 
@@ -90,9 +90,9 @@ public sealed interface Message {
      * Asks for a pre-vote or a vote.
      *
      * @param tip with {@code headTerm}, the evidence for the ballot's last position; null for an empty log
-     * @param basis for a binding ballot, its pre-votes; otherwise the proof of the term before, unless that is
+     * @param basis for a vote, its pre-votes; otherwise the proof of the term before, unless that is
      *     {@code headTerm}
-     * @param directoryVersion the candidate's, if it is not sure; voters that know more refuse it
+     * @param directoryVersion the candidate's, if it is not recovered; voters that know more refuse it
      */
     record VoteRequest(int shard, Ballot ballot, @Nullable SignedHead tip, @Nullable ElectionCertificate headTerm,
             @Nullable ElectionCertificate basis, long directoryVersion) implements ForShard {}
@@ -103,16 +103,16 @@ public sealed interface Message {
     /** The leader gives up its term, and names who should stand first, or 0. */
     record Resign(int shard, long term, int successor) implements ForShard {}
 
-    /** Asks for a seal on a claim, to build a checkpoint. */
+    /** Asks for a seal on this body, to build a checkpoint. */
     record CosignRequest(int shard, CheckpointBody body) implements ForShard {}
 
-    /** Answers an {@link CosignRequest}. */
+    /** Answers a {@link CosignRequest}. */
     record Cosignature(int shard, CheckpointBody body, Seal seal) implements ForShard {}
 
     /** A checkpoint for a replica that cannot derive the commit from acks. */
     record CheckpointMessage(int shard, Checkpoint checkpoint) implements ForShard {}
 
-    /** Asks for the run that holds a committed entry, because the sender's copy is damaged. */
+    /** Asks for the sealed batch that holds a committed entry, because the sender's copy is damaged. */
     record RepairRequest(int shard, long index) implements ForShard {}
 
     /** Answers a {@link RepairRequest}. */

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies seals, paying for each enrolment and each flush's signature once. Thread-safe; one for each node. */
+/** Verifies seals, paying for each key certificate and each flush's signature once. Thread-safe; one for each node. */
 public final class SealChecker {
     public static final int FEW_SIGNATURES = 512;
 

@@ -3,7 +3,7 @@ package dev.hawser.protocol.crypto;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A node's key in use, with its enrolment. */
+/** A node's key in use, with its key certificate. */
 public record Signer(Hash cluster, KeyCertificate keyCertificate, SigningKey key) {
     public Seal seal(Hash statement) {
         return seal(List.of(statement)).get(0);

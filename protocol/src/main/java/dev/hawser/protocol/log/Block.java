@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's flush for one set of members: batches of many shards, as the flat bytes that are sent and stored, with
- * what was found by hashing them in a few arrays. Entry {@code i} stands for a run of that one entry.
+ * what was found by hashing them in a few arrays. Entry {@code i} stands for a sealed batch of that one entry.
  * Immutable once built or read.
  */
 public final class Block {

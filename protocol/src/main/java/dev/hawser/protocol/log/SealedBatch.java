@@ -9,11 +9,11 @@ import java.util.function.Function;
 
 /**
  * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
- * A run is sent, stored and dropped whole. A {@link ControlEntry} entry is always alone in its run.
+ * It is sent, stored and dropped whole. A {@link ControlEntry} is always alone in its batch.
  */
 public record SealedBatch(List<Entry> entries, Seal seal) {
     public static final int MAX_ENTRIES = 4096;
-    /** Above the largest append or order, and small enough that any run fits a frame after a full catch-up batch. */
+    /** Above the largest append or order, and small enough that any batch fits a frame after a full catch-up message. */
     public static final int MAX_WEIGHT = 7 << 19;
     public static final int OVERHEAD_WEIGHT = 400;
 

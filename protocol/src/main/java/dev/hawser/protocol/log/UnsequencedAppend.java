@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * since a replica only hashes, stores and forwards it; the events are decoded when somebody reads them.
  */
 public final class UnsequencedAppend {
-    /** What an entry adds to its draft, roughly. */
+    /** What an entry adds to its append, roughly. */
     private static final int ENTRY_BYTES = 96;
     /** An event's digest and key take this much memory, however few bytes it has. */
     private static final int LEAST_EVENT_BYTES = 96;

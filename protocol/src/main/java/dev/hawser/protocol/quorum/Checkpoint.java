@@ -6,7 +6,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
 
-/** A claim sealed by a majority of the generation that it names: the only portable proof of a commit. */
+/** A place in a log, sealed by a majority of the generation that it names: the only portable proof of a commit. */
 public record Checkpoint(CheckpointBody body, List<Seal> seals) {
     public void write(WireWriter out) {
         body.write(out).list(seals, Seal::write);

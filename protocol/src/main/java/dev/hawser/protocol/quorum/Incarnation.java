@@ -3,9 +3,9 @@ package dev.hawser.protocol.quorum;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
-/** Which incarnation of a replica is speaking, and with what standing. */
+/** Which incarnation of a replica is speaking, and with what recovery status. */
 public record Incarnation(long incarnationId, RecoveryStatus recoveryStatus) {
-    /** Asks for entries, and counts for nothing: no seat is held with a nonce of 0. */
+    /** Asks for entries, and counts for nothing: no seat is held with an id of 0. */
     public static final Incarnation SEATLESS = new Incarnation(0, RecoveryStatus.EMPTY);
 
     public WireWriter write(WireWriter out) {

@@ -10,7 +10,7 @@ public enum RecoveryStatus {
     UNVERIFIED,
     /** An operator has signed that this boot's disk was not restored. */
     VOUCHED,
-    /** It holds a committed entry that admits its nonce, and so all that it could have forgotten. */
+    /** It holds a committed entry that seats its incarnation id, and so all that it could have forgotten. */
     RECOVERED;
 
     static final List<RecoveryStatus> ALL = List.of(values());
