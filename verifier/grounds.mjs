@@ -41,7 +41,11 @@ export class Grounds {
   }
 
   requireCheckpoint({ claim, seals }) {
-    this.#requireMajority(seals, this.#voters(claim), this.#statement(claim), `the checkpoint of shard ${claim.shard}`);
+    const what = `the checkpoint of shard ${claim.shard}`;
+    const voters = this.#voters(claim);
+    this.#requireMajority(seals, voters, this.#statement(claim), what);
+    require(this.#countInForce(voters, seals) >= this.#root.shardSigners,
+      `${what} is by fewer nodes than shards have needed since they grew`);
   }
 
   /** The rule for one shard's ends, in the "Exports" section. */
@@ -110,9 +114,12 @@ export class Grounds {
 
   #requireAsManyAsNow({ generation, members }, seals, what) {
     const newest = [...this.#root.directoryMembers.keys()].reduce((a, b) => (a > b ? a : b), generation);
-    const signed = members.filter((node) => seals.some(({ signer }) => signer.node === node && !this.#root.isRetired(signer)));
-    require(newest === generation || signed.length * 2 > this.#root.directoryMembers.get(newest).length,
+    require(newest === generation || this.#countInForce(members, seals) * 2 > this.#root.directoryMembers.get(newest).length,
       `${what} is by fewer nodes than the directory has needed since it grew`);
+  }
+
+  #countInForce(voters, seals) {
+    return voters.filter((node) => seals.some(({ signer }) => signer.node === node && !this.#root.isRetired(signer))).length;
   }
 
   #statement(claim) {

@@ -6,7 +6,7 @@ import { H } from './encoding.mjs';
 const KEY_EPOCH_BITS = 24n;
 const REMOVED = (1n << 62n) - 1n;
 const ROOT_SETTINGS = ['cluster', 'directory-version', 'authority-floor', 'key-floor', 'authority-key',
-  'directory-members', 'directory-generation', 'routes-version'];
+  'directory-members', 'directory-generation', 'routes-version', 'shard-signers'];
 
 /** Which cluster is meant, by `cluster` or by `authority` 0, and which of its keys are known to be retired. */
 export class Root {
@@ -14,6 +14,7 @@ export class Root {
   authority;
   version = 0n;
   authorityFloor = 0n;
+  shardSigners = 0n;
   keyFloors = new Map();
   authorityKeys = new Map();
   directoryMembers = new Map();
@@ -88,6 +89,7 @@ export class Root {
     this.cluster = hex(one('cluster', ''));
     this.version = decimal(one('directory-version', '0'));
     this.authorityFloor = decimal(one('authority-floor', '0'));
+    this.shardSigners = decimal(one('shard-signers', '0'));
     for (const onlyForClients of ['directory-generation', 'routes-version']) decimal(one(onlyForClients, '0'));
     this.keyFloors = table('key-floor', (rank) => (rank === 'removed' ? REMOVED : decimal(rank)));
     this.authorityKeys = table('authority-key', hex);

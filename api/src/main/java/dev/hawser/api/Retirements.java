@@ -14,11 +14,12 @@ import java.util.Map;
  * @param directoryMembers by generation, the members ordered for the directory
  * @param directoryGeneration the one that had taken the directory over; earlier ones keep their keys, but sign no news
  * @param routesVersion that of routes which the directory had signed; older ones may seat nodes that have left a shard
+ * @param shardSigners how many every shard needs now, if some once needed fewer, whose keys may be in force; or 0
  */
 public record Retirements(long version, int authorityFloor, Map<Integer, Long> keyFloors,
         Map<Integer, String> authorityKeys, Map<Integer, List<Integer>> directoryMembers, int directoryGeneration,
-        long routesVersion) {
-    public static final Retirements NONE = new Retirements(0, 0, Map.of(), Map.of(), Map.of(), 0, 0);
+        long routesVersion, int shardSigners) {
+    public static final Retirements NONE = new Retirements(0, 0, Map.of(), Map.of(), Map.of(), 0);
 
     public Retirements {
         keyFloors = Map.copyOf(keyFloors);
@@ -26,15 +27,15 @@ public record Retirements(long version, int authorityFloor, Map<Integer, Long> k
         directoryMembers = Map.copyOf(directoryMembers);
     }
 
-    /** What a copy of the directory shows by itself, which is not whether its routes are signed yet. */
+    /** With no routes pinned, and no shard that has grown. */
     public Retirements(long version, int authorityFloor, Map<Integer, Long> keyFloors,
             Map<Integer, String> authorityKeys, Map<Integer, List<Integer>> directoryMembers, int directoryGeneration) {
-        this(version, authorityFloor, keyFloors, authorityKeys, directoryMembers, directoryGeneration, 0);
+        this(version, authorityFloor, keyFloors, authorityKeys, directoryMembers, directoryGeneration, 0, 0);
     }
 
     public Retirements withRoutesVersion(long signed) {
         return new Retirements(version, authorityFloor, keyFloors, authorityKeys, directoryMembers, directoryGeneration,
-                signed);
+                signed, shardSigners);
     }
 
     /** The lowest rank of this node's keys that is not retired; {@link KeyRank#NONE_VALID} for a removed node. */

@@ -188,6 +188,7 @@ final class ProvenRoutes {
         }
         return new Retirements(Math.max(before.version(), map.version()),
                 Math.max(before.authorityFloor(), authorityFloor), floors, keys, members,
-                Math.max(before.directoryGeneration(), directory.settled()), before.routesVersion());
+                Math.max(before.directoryGeneration(), directory.settled()), before.routesVersion(),
+                before.shardSigners());
     }
 }

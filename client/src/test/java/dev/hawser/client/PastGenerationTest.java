@@ -37,7 +37,7 @@ class PastGenerationTest extends ClientFixture {
     private static final List<Integer> PRESENT = List.of(2, 3, 4);
     private static final List<Integer> LIARS = List.of(1, 2);
     private static final Retirements CURRENT = new Retirements(5, 0, Map.of(), Map.of(),
-            Map.of(0, FOUNDERS, 1, PRESENT), 1, 5);
+            Map.of(0, FOUNDERS, 1, PRESENT), 1, 5, 0);
 
     @Test
     void aClientThatHasSeenTheMoveTakesNothingFromThem() {

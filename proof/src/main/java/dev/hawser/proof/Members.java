@@ -51,7 +51,7 @@ final class Members {
         String what = "the checkpoint on shard " + body.shard() + ", entry " + body.position().index();
         List<Integer> voters = voters(body, what);
         chain.requireMajority(voters, checkpoint.seals(), body.digest(evidence.cluster()), what);
-        signers.requireMajority(voters, checkpoint.seals(), what);
+        signers.requireShard(voters, checkpoint.seals(), what);
     }
 
     /** Requires that a majority of the checkpoint's generation answered the challenge, and none from past it. */

@@ -7,12 +7,15 @@ import dev.hawser.api.Event;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.trust.ProofException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -134,6 +137,25 @@ class RetiredKeysTest {
         Retirements grown = world.retirements(Map.of());
         verifiers.assertHolds(grown, receipt(members));
         verifiers.assertRefused("statement about the tenant is by fewer nodes", grown, forged);
+    }
+
+    @Test
+    void aNodeThatOnceHeldAShardAloneProvesNothingUnderTheOldAttestationOnceShardsHaveGrown() throws Exception {
+        List<Integer> alone = List.of(11);
+        Topology founded = world.genesis.topology();
+        Placement moved = new Placement(List.of(new Placement.Generation(alone, 0)), 0).withGeneration(members, 1);
+        for (int settled = 0; settled <= 1; settled++) {
+            List<Placement> placements = new ArrayList<>(founded.placements());
+            placements.set(Shards.ordinal(entry.shard()), new Placement(moved.generations(), settled));
+            Retirements root = new Topology(founded.replicas(), founded.setsPerNode(), founded.nodes(),
+                    founded.authorities(), 0, placements).retirements(100);
+            verifiers.assertHolds(root, receipt(members));
+            if (settled == 0) {
+                verifiers.assertHolds(root, receipt(alone));
+            } else {
+                verifiers.assertRefused("by fewer nodes than shards have needed", root, receipt(alone));
+            }
+        }
     }
 
     private Delta nextDelta(List<Integer> signers) {

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 public record TrustRootFile(String cluster, Retirements retirements) {
     public static final String NAME = "trust.root";
     public static final List<String> SETTINGS = List.of("cluster", "directory-version", "authority-floor",
-            "directory-generation", "routes-version", "authority-key", "directory-members", "key-floor");
+            "directory-generation", "routes-version", "shard-signers", "authority-key", "directory-members",
+            "key-floor");
 
     private static final String REMOVED = "removed";
 
@@ -37,7 +38,8 @@ public record TrustRootFile(String cluster, Retirements retirements) {
                 table(file, "authority-key", key -> hex(key, "a key")), table(file, "directory-members",
                         nodes -> Stream.of(nodes.split(" +")).map(node -> (int) number(node, 9)).toList()),
                 file.optional("directory-generation", value -> (int) number(value, 9), 0),
-                file.optional("routes-version", value -> number(value, 18), 0L));
+                file.optional("routes-version", value -> number(value, 18), 0L),
+                file.optional("shard-signers", value -> (int) number(value, 9), 0));
         // Floors alone would let a retired authority name a successor of its own, and retired members theirs.
         if (!known.equals(Retirements.NONE)
                 && !(known.authorityKeys().containsKey(known.authorityFloor())
@@ -65,6 +67,9 @@ public record TrustRootFile(String cluster, Retirements retirements) {
                 List.of("directory-version = " + known.version(), "authority-floor = " + known.authorityFloor(),
                         "directory-generation = " + known.directoryGeneration(),
                         "routes-version = " + known.routesVersion()));
+        if (known.shardSigners() > 0) {
+            lines.add("shard-signers = " + known.shardSigners());
+        }
         new TreeMap<>(known.keyFloors()).forEach((node, floor) -> lines
                 .add("key-floor = " + node + " " + (floor == KeyRank.NONE_VALID ? REMOVED : floor.toString())));
         // Last, since they are required: a file that is cut short is refused, and does not just know less.

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TrustRootFileTest {
     private static final TrustRootFile ROOT = new TrustRootFile("c".repeat(64),
             new Retirements(40, 1, Map.of(2, KeyRank.NONE_VALID, 3, KeyRank.of(1, 4)), Map.of(1, "a".repeat(64)),
-                    Map.of(0, List.of(2, 1, 3), 1, List.of(1, 3, 4)), 1, 38));
+                    Map.of(0, List.of(2, 1, 3), 1, List.of(1, 3, 4)), 1, 38, 3));
     private static final String TEXT = new String(ROOT.bytes(), StandardCharsets.UTF_8);
 
     @TempDir

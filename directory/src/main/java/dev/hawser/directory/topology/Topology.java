@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -116,7 +117,18 @@ public record Topology(int replicas, int setsPerNode, List<NodeEntry> nodes, Lis
                         .collect(Collectors.toMap(AuthorityKey::epoch, each -> each.key().bits().toString())),
                 IntStream.range(0, generations.size()).boxed()
                         .collect(Collectors.toMap(at -> at, at -> generations.get(at).voters())),
-                placement(Shards.DIRECTORY).settled());
+                placement(Shards.DIRECTORY).settled(), 0, shardSigners());
+    }
+
+    private int shardSigners() {
+        int now = fewestSigners(Placement::settled);
+        return fewestSigners(_ -> 0) < now ? now : 0;
+    }
+
+    /** The smallest majority of any tenants' shard, in the generations from {@code first} on. */
+    private int fewestSigners(ToIntFunction<Placement> first) {
+        return placements.stream().skip(1).flatMap(each -> each.generations().stream().skip(first.applyAsInt(each)))
+                .mapToInt(generation -> Shards.majority(generation.voters().size())).min().orElse(0);
     }
 
     public void write(WireWriter out) {
