@@ -5,6 +5,7 @@ import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
@@ -26,7 +27,7 @@ public final class KeysEnrol extends AdminCommand {
     private int node;
 
     @Override
-    protected void run(Admin admin) {
+    protected void run(Admin admin) throws InterruptedException {
         Topology topology = admin.evidence().bestDirectory().topology();
         NodeEntry entry = member(topology, node);
         admin.requireGenuine(topology);
@@ -53,10 +54,29 @@ public final class KeysEnrol extends AdminCommand {
             }
             if (!admin.record(new Change.Remark(action))) {
                 noteUnlisted();
-            } else if (admin.evidence().bestDirectory().topology().node(node).newestRank() < issued.rank()) {
+                return;
+            }
+            if (admin.evidence().bestDirectory().topology().node(node).newestRank() < issued.rank()) {
                 // A node that never reported this key could otherwise keep it through `keys revoke`.
                 admin.record(new Change.IssueKey(issued));
             }
+            refreshTrust(admin, issued.rank());
+        }
+    }
+
+    /** The node's earlier keys are retired once the directory has seen this one in use. */
+    private void refreshTrust(Admin admin, long rank) throws InterruptedException {
+        Deadline deadline = new Deadline(Spread.PATIENCE);
+        try {
+            while (admin.directory().topology().node(node).keyFloor() < rank) {
+                if (!deadline.pause()) {
+                    throw CliException.failed("the directory has not yet seen the new key in use");
+                }
+            }
+            TrustFiles.refresh(admin, profilePath(), terminal());
+        } catch (CliException e) {
+            terminal().note("hawser: the node is enrolled, but the trust files are as they were (" + e.getMessage()
+                    + "); run `hawser trust export` later");
         }
     }
 }

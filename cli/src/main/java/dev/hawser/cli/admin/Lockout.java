@@ -52,7 +52,7 @@ public final class Lockout {
         return index;
     }
 
-    /** The order goes with no credential, because the thief may have revoked the profile's. */
+    /** The order also goes with no credential, because the thief may have revoked the profile's. */
     private static long renewAdminKey(Path file) throws IOException, InterruptedException {
         Profile profile = Profile.load(file);
         AuthoritySecrets secrets = new AuthoritySecrets(file);
@@ -61,7 +61,8 @@ public final class Lockout {
         try (HawserClient client = HawserClient.connect(profile.withKey(key.text(0)))) {
             for (Authority held : secrets.read().reversed()) {
                 SignedCommand command = Admin.draft(List.of(issue));
-                Optional<Outcome> outcome = readmit(new AdminClient(client), command.id(),
+                Optional<Outcome> outcome = readmit(new AdminClient(client),
+                        new AdminClient(client.withKey(profile.key())), command.id(),
                         command.sign(Hash.parse(profile.cluster()), held.epoch(), held.signingKey()));
                 if (outcome.isPresent()) {
                     long index = outcome.get().index();
@@ -75,11 +76,14 @@ public final class Lockout {
     }
 
     /** Empty if a majority says that the order's authority gives no orders. {@code calls} have the key that it issues. */
-    private static Optional<Outcome> readmit(AdminClient calls, Id128 id, byte[] order) throws InterruptedException {
+    private static Optional<Outcome> readmit(AdminClient calls, AdminClient asBefore, Id128 id, byte[] order)
+            throws InterruptedException {
         Deadline deadline = new Deadline(PATIENCE);
         do {
             calls.refreshQuorum();
             DirectoryQuorum quorum = calls.quorum();
+            // Anyone can crowd out a call with no key. Only the authority can revoke the one that this has.
+            var _ = asBefore.offer(quorum.members(), order);
             Map<Integer, Boolean> taken = Admin.await(calls.readmit(quorum.members(), order)).given();
             if (quorum.agreed(taken).equals(Optional.of(false))) {
                 return Optional.empty();

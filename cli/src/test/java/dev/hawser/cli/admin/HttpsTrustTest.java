@@ -107,6 +107,11 @@ class HttpsTrustTest {
             assertRefused(rotated);
             assertTrusted(removed);
 
+            TlsKey replaced = cluster.running(4).keys().tls();
+            cluster.ok("keys enrol --node 4");
+            assertRefused(replaced);
+            assertTrusted(cluster.running(4).keys().tls());
+
             cluster.ok("node remove 5");
             TlsKey underFirstAuthority = cluster.running(1).keys().tls();
             assertRefused(rotated);

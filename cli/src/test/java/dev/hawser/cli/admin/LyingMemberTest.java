@@ -147,6 +147,24 @@ class LyingMemberTest {
     }
 
     @Test
+    void aRecoveryIsNotHeldUpWhileCallsWithoutAKeyAreCrowdedOut() throws Exception {
+        IntStream.rangeClosed(1, 5).forEach(node -> cluster.replace(node, "readmit",
+                _ -> (_, _) -> Reply.Failure.of(ErrorCode.OVERLOADED, "full")));
+        Lockout.carryOut(cluster.profile);
+        try (Admin admin = Admin.connect(cluster.profile)) {
+            assertEquals(2, admin.directory().topology().authorities().size());
+        }
+    }
+
+    @Test
+    void statusIsNotHealthyOnADirectoryThatOnlyTheyGive() throws Exception {
+        cluster.await("all is well", () -> cluster.run("status --check").exit() == 0);
+        Stream.of(1, 3, 4).forEach(node -> Stream.of("directory", "directory-mark").forEach(
+                call -> cluster.replace(node, call, _ -> (_, _) -> Reply.Failure.of(ErrorCode.BEHIND, "not now"))));
+        cluster.refused("status --check", "no majority of the directory");
+    }
+
+    @Test
     void itCannotEscapeARevocationOrSpoilARotationByNamingAnImpossibleKey() {
         cluster.misreport(LIAR, "status", report -> {
             int rank = 1 + Long.BYTES;
