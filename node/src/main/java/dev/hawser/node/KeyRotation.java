@@ -52,6 +52,7 @@ final class KeyRotation {
     private final Alarms alarms;
     private final AtomicBoolean saveQueued = new AtomicBoolean();
     private @Nullable Topology seen;
+    private volatile boolean copyIsOutdated = true;
 
     KeyRotation(Node.Parts parts, PeerLinks links, Engine engine) {
         this.parts = parts;
@@ -77,6 +78,11 @@ final class KeyRotation {
         return keys.current().rank() < trust.keyFloor(node);
     }
 
+    /** See {@link KnownTrust#isAheadOf}. */
+    boolean isCopyOutdated() {
+        return copyIsOutdated;
+    }
+
     void register(Operations operations) {
         operations.registerForAdmins("next-keys", (_, _) -> new Reply.Result(keys.next().encode()));
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
@@ -88,6 +94,7 @@ final class KeyRotation {
         if (topology != seen) {
             seen = topology;
             learn(KnownTrust.Facts.of(topology));
+            copyIsOutdated = trust.isAheadOf(topology, node);
         }
         if (newlyIssued() != null) {
             queueSave();

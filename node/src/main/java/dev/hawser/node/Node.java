@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.pools.Footprint;
@@ -180,7 +181,10 @@ public final class Node implements NodeContext, AutoCloseable {
     public void forward(Request request, BiConsumer<Request, Consumer<Reply>> sender, Consumer<Reply> reply) {
         new PassFilter(engine().directory(), null, (admitted, reservation, answer) -> {
             long page = Footprint.expectedReply(admitted);
-            if ((page <= Reservation.SMALL_BYTES || !reservation.isPayerOutOfMemory())
+            if (wiring.keyRotation.isCopyOutdated()) {
+                answer.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                        "this node's directory is too old to tell which nodes to believe; call another node"));
+            } else if ((page <= Reservation.SMALL_BYTES || !reservation.isPayerOutOfMemory())
                     && reservation.add(Resource.BYTES, page)) {
                 sender.accept(admitted, answer);
             } else {

@@ -14,9 +14,13 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.keys.FloorInquiry;
+import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.keys.NodeRemovedException;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ClusterMap;
+import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.transport.Addresses;
@@ -93,6 +97,7 @@ class RemovedNodeTest {
     void aRemovedNodeLeavesWhetherItWasRunningOrDownAndNobodyTakesWhatItRelays() throws Exception {
         try (TestCluster cluster = TestCluster.start(folder, 7, 1)) {
             NodeKeys keys = cluster.node(7).keys();
+            KnownTrust founding = trustOf(cluster, 6);
             Request request = new Request.Locate(cluster.founded().admin().key(), "nobody");
             Relay open = new Relay(cluster, keys);
             open.connection.send(1, request);
@@ -116,7 +121,7 @@ class RemovedNodeTest {
                 assertLeaves(cluster, gone);
             }
             awaitMoves(cluster);
-            assertOnlyATrueProofIsBelieved(cluster);
+            assertOnlyATrueProofIsBelieved(cluster, founding);
             cluster.startNode(6);
             assertLeaves(cluster, 6);
         }
@@ -127,19 +132,61 @@ class RemovedNodeTest {
                 .noneMatch(node -> node.engine().directory().topology().placement(Shards.DIRECTORY).moving()));
     }
 
-    private static void assertOnlyATrueProofIsBelieved(TestCluster cluster) {
+    private static void assertOnlyATrueProofIsBelieved(TestCluster cluster, KnownTrust trust) {
         Directory stale = new Directory(cluster.founded().genesis());
         Supplier<Reply.RoutesProof> latest = () -> (Reply.RoutesProof) cluster.node(1).engine().directory().prover()
                 .routes(0);
-        until("the removals are signed", () -> FloorInquiry.provenFloor(stale, 3, latest.get()) == KeyRank.NONE_VALID);
-        assertEquals(KeyRank.of(0, 1), FloorInquiry.provenFloor(stale, 1, latest.get()));
+        until("the removals are signed",
+                () -> FloorInquiry.provenFloor(stale, trust, 3, latest.get()) == KeyRank.NONE_VALID);
+        assertEquals(KeyRank.of(0, 1), FloorInquiry.provenFloor(stale, trust, 1, latest.get()));
 
         RoutesProof proof = RoutesProof.decode(latest.get().proof());
         HeadCertificate signed = proof.certificate();
         HeadCertificate oneVoice = new HeadCertificate(signed.head(), signed.generation(),
                 signed.seals().subList(0, 1));
-        assertEquals(0, FloorInquiry.provenFloor(stale, 3, new Reply.RoutesProof(
+        assertEquals(0, FloorInquiry.provenFloor(stale, trust, 3, new Reply.RoutesProof(
                 new RoutesProof(null, proof.successions(), proof.membershipProofs(), oneVoice, proof.map()).encode())));
+    }
+
+    private static KnownTrust trustOf(TestCluster cluster, int node) throws IOException {
+        return new KnownTrust(cluster.config(node).bundle().keys(), cluster.founded().genesis().cluster());
+    }
+
+    @Test
+    void aNodeWithAnEmptyDiskTakesNoRoutesFromKeysThatItsBundleKnowsToBeRetired() throws Exception {
+        try (TestCluster cluster = TestCluster.start(folder, 3, 1)) {
+            Directory empty = new Directory(cluster.founded().genesis());
+            Reply.RoutesProof forged = removalOfNode3(cluster);
+            KnownTrust moved = trustOf(cluster, 3);
+            assertEquals(KeyRank.NONE_VALID, FloorInquiry.provenFloor(empty, moved, 3, forged));
+            List.of(1, 2, 3).forEach(cluster::stopNode);
+
+            moved.learn(new KnownTrust.Facts(List.of(), 0, Map.of(), 1));
+            KnownTrust rotated = trustOf(cluster, 3);
+            rotated.learn(new KnownTrust.Facts(List.of(), 0, Map.of(1, KeyRank.of(0, 2), 2, KeyRank.of(0, 2))));
+            for (KnownTrust trust : List.of(rotated, moved)) {
+                trust.persist();
+                assertEquals(0, FloorInquiry.provenFloor(empty, trustOf(cluster, 3), 3, forged));
+            }
+
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            cluster.startNode(3).forward(new Request.Locate(cluster.founded().admin().key(), "acme"),
+                    (_, answer) -> answer.accept(forged), reply::complete);
+            assertEquals(ErrorCode.UNAVAILABLE, assertInstanceOf(Reply.Failure.class, reply.get()).code());
+        }
+    }
+
+    /** Signed by nodes 1 and 2 with their first keys, and never ordered. */
+    private static Reply.RoutesProof removalOfNode3(TestCluster cluster) {
+        ClusterMap real = cluster.founded().genesis().topology().map(0);
+        ClusterMap map = new ClusterMap(1000,
+                List.of(real.nodes().get(0), real.nodes().get(1), new Reply.NodeRoute(3, "", KeyRank.NONE_VALID)),
+                real.seatings());
+        DirectoryHead head = new DirectoryHead(1000, ClusterMap.digest(map.encode()), 0, Hash.ZERO);
+        Hash statement = head.digest(cluster.founded().genesis().cluster());
+        return new Reply.RoutesProof(new RoutesProof(null, List.of(), List.of(), new HeadCertificate(head, 0,
+                Stream.of(1, 2).map(node -> cluster.node(node).keys().signer().seal(statement)).toList()),
+                map.encode()).encode());
     }
 
     @Test

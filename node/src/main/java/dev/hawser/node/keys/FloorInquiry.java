@@ -84,16 +84,19 @@ public final class FloorInquiry implements AutoCloseable, NodeConnection.Listene
     @Override
     public void replied(long id, Reply reply) {
         if (id == RelayGuard.NOTICE_ID && reply instanceof Reply.RoutesProof proof && !ticker.isCancelled()) {
-            long floor = provenFloor(directory, self, proof);
+            long floor = provenFloor(directory, trust, self, proof);
             if (floor > trust.keyFloor(self)) {
                 proven.accept(floor);
             }
         }
     }
 
-    /** The node's floor by a proof that follows from its own copy of the directory, or 0 if the proof does not hold. */
-    public static long provenFloor(Directory directory, int node, Reply.RoutesProof proof) {
+    /** The node's floor by a proof that follows from its own copy of the directory, or 0 if the proof does not hold, or the copy is too old to tell. */
+    public static long provenFloor(Directory directory, KnownTrust trust, int node, Reply.RoutesProof proof) {
         Topology topology = directory.topology();
+        if (trust.isAheadOf(topology, node)) {
+            return 0;
+        }
         try {
             return ProvenRetirements.advance(directory.cluster(), directory.genesis().encode(),
                     topology.retirements(directory.version()), RoutesProof.decode(proof.proof())).keyFloor(node);

@@ -5,6 +5,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
@@ -26,19 +27,26 @@ public final class KnownTrust {
     private static final String FILE = "trust";
 
     /** {@code authorities} is indexed by epoch; {@code floors} leaves out the nodes that have retired no key. */
-    public record Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors) {
+    public record Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors,
+            int directoryGeneration) {
+        public Facts(List<X509Certificate> authorities, int authorityFloor, Map<Integer, Long> floors) {
+            this(authorities, authorityFloor, floors, 0);
+        }
+
         public static Facts of(Topology topology) {
             return new Facts(topology.authorities().stream().map(each -> Der.certificate(each.certificate())).toList(),
                     topology.authorityFloor(),
                     topology.nodes().stream().filter(node -> node.keyFloor() > KeyRank.of(0, 1))
-                            .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)));
+                            .collect(Collectors.toMap(NodeEntry::id, NodeEntry::keyFloor)),
+                    topology.placement(Shards.DIRECTORY).settled());
         }
 
         Facts merge(Facts other) {
             Map<Integer, Long> merged = new TreeMap<>(floors);
             other.floors.forEach((node, floor) -> merged.merge(node, floor, Math::max));
             return new Facts(other.authorities.size() > authorities.size() ? other.authorities : authorities,
-                    Math.max(authorityFloor, other.authorityFloor), merged);
+                    Math.max(authorityFloor, other.authorityFloor), merged,
+                    Math.max(directoryGeneration, other.directoryGeneration));
         }
     }
 
@@ -52,11 +60,12 @@ public final class KnownTrust {
     public KnownTrust(Path folder, Hash cluster) throws IOException {
         this.folder = folder;
         SettingsFile file = new SettingsFile(folder.resolve(FILE), "trust file",
-                List.of("authority", "authority-floor", "key-floor"));
+                List.of("authority", "authority-floor", "key-floor", "directory-generation"));
         List<X509Certificate> authorities = file.atLeastOne("authority", SettingsFile::certificate);
         Map<Integer, Long> floors = new TreeMap<>();
         file.all("key-floor", KnownTrust::floor).forEach(floor -> floors.put(floor.getKey(), floor.getValue()));
-        facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors);
+        facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors,
+                file.optional("directory-generation", Integer::parseUnsignedInt, 0));
         saved = facts;
         peers = new Trust(cluster.toString(), Set.of(Identity.Role.NODE), this::inForce);
         // No certificate grants anything on the client port, so profiles outlive the authority that issued them.
@@ -68,6 +77,9 @@ public final class KnownTrust {
         StringBuilder text = new StringBuilder("# What this node has learned from the directory. The node edits it.\n");
         facts.authorities().forEach(ca -> text.append("authority = ").append(SettingsFile.encode(ca)).append('\n'));
         text.append("authority-floor = ").append(facts.authorityFloor()).append('\n');
+        if (facts.directoryGeneration() > 0) {
+            text.append("directory-generation = ").append(facts.directoryGeneration()).append('\n');
+        }
         facts.floors().forEach((node, floor) -> text.append("key-floor = " + node + " " + floor + "\n"));
         PrivateFiles.replace(folder.resolve(FILE), text.toString());
     }
@@ -88,6 +100,18 @@ public final class KnownTrust {
     public long keyFloor(int node) {
         Facts known = facts;
         return Math.max(known.floors().getOrDefault(node, 0L), KeyRank.of(known.authorityFloor(), 0));
+    }
+
+    /**
+     * Whether a copy of the directory still honours signers that this node knows to be retired or replaced, as on a new
+     * or emptied disk. They could prove anything to it. The node may hear of its own floor before its copy does.
+     */
+    public boolean isAheadOf(Topology copy, int self) {
+        Facts known = facts;
+        return copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()
+                || copy.authorityFloor() < known.authorityFloor()
+                || known.floors().entrySet().stream().anyMatch(floor -> floor.getKey() != self
+                        && copy.hasNode(floor.getKey()) && copy.node(floor.getKey()).keyFloor() < floor.getValue());
     }
 
     public boolean isRemoved(int node) {
