@@ -60,11 +60,58 @@ key over HTTPS is excused for 30 s while any node is unconfirmed, since a node t
 
 ## Left open
 
-- A client with an old profile that takes forged routes, because the honest seeds were over a second late, keeps them. Their
-  version is higher, so later honest proofs are not examined.
-- A statement that the directory gave about a shard's former members makes receipts until its signers' keys are rotated.
-- Callers without a key share one pool, so by flooding it a thief can delay the first order of `keys recover`.
+- Three faults that the second review took up, below.
 - A list that no majority confirms is printed with a warning, because it must work while orders arrive.
 - The "Known gaps" of the promises are each a design of their own: signed
   HTTPS requests, an online signer of short-lived certificates, encryption at rest, a disk quota for each shard, a backlog
   that spills to disk, and positions that count only a tenant's own entries.
+
+## The second review
+
+Another model, which had written none of the code, repeated the review. It began with what the first had left. Each test
+below was run without its fix and failed.
+
+| Who | Got | Now | Shown by |
+|---|---|---|---|
+| A retired majority, while honest seeds were 1 s late | kept an old profile's client on forged routes for good | Late nodes are asked until they agree, and one that contradicts the routes stops the client. | `TrustTest` |
+| Keys that the client knew to be retired | counted towards a lease for 4 s more | A confirmation ends with its key. | `TrustTest` |
+| A node that once held a shard alone | made receipts under an old attestation | The root gives `shard-signers`. | `RetiredKeysTest`, both verifiers |
+| Any one peer | kept a node that was cut off serving a revoked key, by claiming to be near the directory | A node with shards needs a shard's majority. | `CutOffTest` |
+| Anyone with a profile | crowded out the keyless order of `keys recover` | The order also goes under the profile's key. | `LyingMemberTest`, with the refusals scripted |
+| A key that `keys enrol` replaced | stayed good in `ca.pem` | The command refreshes the files. | `HttpsTrustTest` |
+| **New:** a past majority of the directory, or its retired keys | made a node with a new or emptied disk **erase its keys**, or forward by forged routes | A node does neither while its copy lacks what its bundle knows. | `RemovedNodeTest` |
+
+The last is the first review's mistake once more. Its fixes start from "the node's own copy", and on an empty disk that is
+the genesis. The price is that a node whose disk was emptied may never learn of its removal. It serves nothing, but keeps its keys.
+
+**Late nodes.** Comparing a late proof with the routes in hand does not work: the forgery has the higher version, and may
+remove the honest seed, whose connection is then refused. So that node is dialled and checked by what the client knew
+before. Checking seeds against the profile for ever would be simpler, but would let retired keys stop a busy client that had
+seen them retire. Our first version stopped for good, and a simulator test showed the cost: the late nodes were the liars, and
+a client on honest routes never came back. An objection now stands until the same node, with that key or a later one, drops it.
+Silence does not end it, or the attacker would only have to cut the honest node off again.
+
+**What no design removes.** A majority of a shard's former members, with keys in force, makes a receipt exactly as it made
+honest ones. A root could list each shard's generation and refuse both, but every repair would then end that shard's receipts.
+And once a thief has revoked the owner's key, the owner is a stranger until a signature has been checked, which a flood can
+delay; but that thief is using the authority, and could take the cluster.
+
+**Found by reading, and not fixed.** Both are under "Known gaps".
+
+- The same empty node takes *deltas* from the genesis on. A current peer with a past majority's keys can fork its copy, and
+  with a retired authority can put orders in the fork, even that node's removal. Floors do not stop it, since genuine orders
+  can be replayed after the false ones. The bundle must pin a position in the directory's log, and the node must apply
+  nothing until a chain reaches it. That also changes how a whole cluster is restored from a copy, and was too large to do safely here.
+- Being current is judged for the node, not for each shard. Two nodes that are cut off together with a liar are a majority of
+  one shard, and then answer token reads on all of theirs. Judging each shard by its own majority would close it.
+
+**Read, with nothing found:** cursors, anchors and position saves; the builders of `ca.pem` and `crl.pem`; ALPN, envelopes and
+`cluster upgrade`, where a liar can only block the rise; the client-port probes, which are hints; and the payer rules, where a
+name that is not the key's buys nothing and a refusal shows only load. The block path was not read.
+
+**Tests.** `LyingMemberTest` is stricter (two liars, and no honest seed). `RetirementTest` and `AccountsTest` follow a change of
+numbering and of wording. `CodecTest` skips only records that have no field to lie in. `ShortWaits` divides only the waits for
+time to pass, and `RetirementTest` still checks the lease's at full length; no test checks that `credential revoke` waits its 30 s.
+Torture's recorder drops nothing without failing, and its pager still ends every other page inside an append. Its append
+rules allow a retry to be regrouped, and are otherwise as strict. A lookup's not waiting for a liar, and `status` needing a
+majority to say *healthy*, now have tests.
