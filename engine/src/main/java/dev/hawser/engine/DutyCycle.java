@@ -4,6 +4,7 @@ import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
@@ -62,9 +63,9 @@ final class DutyCycle {
     private long turn() {
         takeArrivals();
         if (failureDetector.takeNews() || loop.now() - tickAt >= 0) {
-            long failure = loop.settings.failureNanos();
-            long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - lingerUntil), 0, failure);
-            tickAt = loop.now() + failure / (ticker.tick(late) || failureDetector.anyOverdue() ? 60 : 12);
+            Timeouts timeouts = loop.timeouts;
+            long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - lingerUntil), 0, timeouts.failure());
+            tickAt = loop.now() + timeouts.tick(ticker.tick(late) || failureDetector.anyOverdue());
         }
         boolean waitingForRoom = catchUp.pump(failureDetector, linger.load() < 0.5);
         loop.runDeferred();

@@ -17,6 +17,7 @@ import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.Repairs;
@@ -122,16 +123,16 @@ public final class Engine {
     }
 
     private boolean tick(long late) {
-        long failure = loop.settings.failureNanos();
-        boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < failure;
-        boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > failure / 6;
+        Timeouts timeouts = loop.timeouts;
+        boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < timeouts.failure();
+        boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > timeouts.queueing();
         int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
         failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, leaders, shards.led(), shards.timers);
         shards.waits.tick();
         shards.host.blocks().tick();
         boolean due = shards.timers.tick();
         loop.runDeferred();
-        requestHandler.tick(flusher.diskStillNanos() > failure / 6);
+        requestHandler.tick(flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
         directoryWriter.tick();
         endorser.review();

@@ -122,7 +122,7 @@ public final class DirectorySync {
 
     /** A peer that claims a version which it cannot supply costs one wait, and then it is another's turn. */
     public void tick() {
-        if (pulling && loop.now() - pulledAt > loop.settings.failureNanos() / 2) {
+        if (pulling && loop.now() - pulledAt > loop.timeouts.retry()) {
             pulling = false;
         }
         if (!pulling) {

@@ -125,7 +125,7 @@ public final class DirectoryWriter {
     private void appendReports() {
         append(List.copyOf(reports), _ -> {});
         reports.clear();
-        reportsDueAt = loop.now() + loop.settings.failureNanos() / 2;
+        reportsDueAt = loop.now() + loop.timeouts.retry();
     }
 
     /** Replies once the records are committed and applied here, with their directory index as the version. */

@@ -26,7 +26,7 @@ public final class Endorser {
                 : null;
         if (head != null && (head.version() != endorsed || loop.now() - repeatAt >= 0)) {
             endorsed = head.version();
-            repeatAt = loop.now() + loop.settings.failureNanos() / 2;
+            repeatAt = loop.now() + loop.timeouts.retry();
             flusher.seal(head.digest(loop.cluster()),
                     seal -> loop.later(() -> directoryWriter.report(Endorsements.report(head, seal))));
         }

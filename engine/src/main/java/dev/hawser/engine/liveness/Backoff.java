@@ -1,6 +1,7 @@
 package dev.hawser.engine.liveness;
 
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.engine.loop.Timeouts;
 
 /**
  * How long a node stands aside. A node that is in trouble only while it leads would take and shed its shards for ever,
@@ -14,7 +15,7 @@ final class Backoff {
     private int relapses = -1;
 
     Backoff(Settings settings, long now) {
-        shortestNanos = settings.failureNanos() * 2;
+        shortestNanos = new Timeouts(settings.failureNanos()).shortestBackoff();
         until = now;
     }
 

@@ -96,7 +96,7 @@ public final class FailureDetector {
             long roundTrip = heartbeat.echo() == 0 ? 0 : Math.clamp(now - heartbeat.echo(), 0, LONGEST_DELAY_NANOS);
             // Heartbeats that were held up by one pause arrive together, and count as one.
             // A few samples are noisy, so they count for half: only a link that is far too slow shows early.
-            long usual = before != null && now - before.at < loop.settings.failureNanos() / 24
+            long usual = before != null && now - before.at < loop.timeouts.heartbeatBurst()
                     ? before.usualRoundTrip
                     : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
             heard.put(from.node(), new Heard(heartbeat, now, roundTrips, usual));
@@ -144,10 +144,10 @@ public final class FailureDetector {
         long now = loop.now();
         if (now - viewedAt > loop.settings.silenceNanos() / 2) {
             // This node was itself paused, so the silence says nothing yet about the others.
-            excusedUntil = now + loop.settings.failureNanos() / 3;
+            excusedUntil = now + loop.timeouts.graceAfterPause();
         }
         if (now - viewedAt > loop.settings.silenceNanos()) {
-            heartbeatsStaleUntil = now + loop.settings.failureNanos() * 3 / 2;
+            heartbeatsStaleUntil = now + loop.timeouts.staleAfterPause();
         }
         viewedAt = now;
         @Nullable
@@ -201,7 +201,7 @@ public final class FailureDetector {
     private boolean writesPileUp(long syncWait) {
         long backlog = loop.store.backlogBytes();
         long bound = loop.settings.queueBytes();
-        return swamped ? backlog > bound / 32 : backlog > bound / 2 && syncWait > loop.settings.failureNanos() / 2;
+        return swamped ? backlog > bound / 32 : backlog > bound / 2 && syncWait > loop.timeouts.slowSync();
     }
 
     /**
@@ -213,7 +213,7 @@ public final class FailureDetector {
     }
 
     private boolean isLagging(long now, long syncWait) {
-        if (now - sampledAt >= loop.settings.failureNanos() / 7) {
+        if (now - sampledAt >= loop.timeouts.delaySample()) {
             sampledAt = now;
             List<Heard> recent = heard.values().stream().filter(last -> isRecent(last, now)).toList();
             slowNodeDetector.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
@@ -258,7 +258,7 @@ public final class FailureDetector {
     public boolean hasTimeToSpare(int node) {
         Heartbeat heartbeat = of(node);
         return heartbeat != null
-                && heartbeat.lateness() <= Math.max(loop.settings.failureNanos() / 300, own.lateness());
+                && heartbeat.lateness() <= Math.max(loop.timeouts.punctual(), own.lateness());
     }
 
     /** The reachable peers whose heartbeats pass a test, in id order. */

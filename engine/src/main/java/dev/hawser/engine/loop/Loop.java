@@ -20,6 +20,7 @@ public final class Loop {
     private static final long TURN_NANOS = 4_000_000;
 
     public final Settings settings;
+    public final Timeouts timeouts;
     public final Platform platform;
     public final Directory directory;
     public final Store store;
@@ -35,6 +36,7 @@ public final class Loop {
 
     public Loop(Settings settings, Platform platform, Directory directory, Store store) {
         this.settings = settings;
+        timeouts = new Timeouts(settings.failureNanos());
         this.platform = platform;
         this.directory = directory;
         this.store = store;

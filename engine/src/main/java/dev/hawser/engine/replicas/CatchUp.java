@@ -75,7 +75,7 @@ public final class CatchUp {
                 lane.loads.removeFirst().then.accept(List.of());
             }
             if (!lane.probes.isEmpty()) {
-                lane.probes.values().removeIf(sentAt -> loop.now() - sentAt > loop.settings.failureNanos() / 2);
+                lane.probes.values().removeIf(sentAt -> loop.now() - sentAt > loop.timeouts.retry());
             }
             while (!lane.loads.isEmpty() && lane.tasks + lane.probes.size() < mostTasks
                     && loop.platform.hasRoom(entry.getKey())) {

@@ -30,7 +30,7 @@ public final class Timers implements FailureDetector.Affected {
     /** Returns whether an election wants the next tick soon. */
     public boolean tick() {
         if (loop.now() - idleTurnAt >= 0) {
-            idleTurnAt = loop.now() + loop.settings.failureNanos() / 13;
+            idleTurnAt = loop.now() + loop.timeouts.idleTurn();
             List<HostedShard> all = hosted.all();
             for (int i = Math.min(all.size(), IDLE_REPLICAS_PER_TICK); i > 0; i--) {
                 nextTurn = (nextTurn + 1) % all.size();

@@ -39,7 +39,7 @@ public final class PendingAppend extends Pending {
         this.expectedVersion = expectedVersion;
         this.bytesPerSecond = bytesPerSecond;
         arrivedAt = loop.platform.nanos();
-        deadline = arrivedAt + 3 * loop.settings.failureNanos();
+        deadline = arrivedAt + loop.timeouts.request();
     }
 
     /** The version at which the stream must be for {@link #unsequenced} to be written. */

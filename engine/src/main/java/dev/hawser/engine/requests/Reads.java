@@ -44,7 +44,7 @@ final class Reads {
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
             Pages.serve(shard, set, pending, () -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
-            whenCommitted(shard, pending, own.position().index(), 2 * loop.settings.failureNanos(), serve,
+            whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
                     () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry"));
         }
     }
@@ -136,7 +136,7 @@ final class Reads {
     private void afterQuorumRead(HostedShard shard, Pending pending, Runnable serve) {
         loop.post(() -> {
             if (shard.isAnswering() && shard.replica.reachesMajority()) {
-                shard.awaitQuorumRead(loop.now() + 3 * loop.settings.failureNanos(), serve,
+                shard.awaitQuorumRead(loop.now() + loop.timeouts.request(), serve,
                         () -> pending.answer(shard.refusal()));
             } else {
                 pending.answer(shard.refusal());

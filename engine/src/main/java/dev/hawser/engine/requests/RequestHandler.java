@@ -178,7 +178,7 @@ public final class RequestHandler {
                 doubts.decrementAndGet();
                 handle(request, reservation, true, reply);
             };
-            loop.post(() -> shards.waits.until(loop.now() + loop.settings.failureNanos() / 3, again, again));
+            loop.post(() -> shards.waits.until(loop.now() + loop.timeouts.directoryWait(), again, again));
         }
     }
 

@@ -1,0 +1,76 @@
+package dev.hawser.engine.loop;
+
+import dev.hawser.consensus.Timing;
+
+/** The engine's timers, in nanoseconds, all derived from the failure timeout. A replica's own are in {@link Timing}. */
+public record Timeouts(long failure) {
+    /** Between two ticks. They come faster while an election or a peer's silence is about to be due. */
+    public long tick(boolean urgent) {
+        return failure / (urgent ? 60 : 12);
+    }
+
+    /** Between two looks at some idle replicas. It is just under a tick, so that no tick misses its look. */
+    public long idleTurn() {
+        return failure / 13;
+    }
+
+    /** Before a message that got no answer is sent again. */
+    public long retry() {
+        return new Timing(failure).retry();
+    }
+
+    /** Before an append or a fresh read that has no majority is refused. */
+    public long request() {
+        return failure * 3;
+    }
+
+    /** How long a replica has to reach the entry that a read's token names. */
+    public long tokenWait() {
+        return failure * 2;
+    }
+
+    /** How long a request with an unknown key or tenant waits for news from the directory. */
+    public long directoryWait() {
+        return failure / 3;
+    }
+
+    /** A wait for the disk or for the loop that is longer than this means that work is queueing. */
+    public long queueing() {
+        return failure / 6;
+    }
+
+    /** A sync that takes longer than this, under a backlog, means that the disk cannot keep up. */
+    public long slowSync() {
+        return failure / 2;
+    }
+
+    /** After this node was paused, how long its peers' silence is excused. */
+    public long graceAfterPause() {
+        return failure / 3;
+    }
+
+    /** After a long pause, how long the heartbeats that arrive may be ones that it held up. */
+    public long staleAfterPause() {
+        return failure * 3 / 2;
+    }
+
+    /** Heartbeats that arrive closer together than this were held up by one pause. */
+    public long heartbeatBurst() {
+        return failure / 24;
+    }
+
+    /** Between two samples of this node's delay. It is just under a heartbeat. */
+    public long delaySample() {
+        return failure / 7;
+    }
+
+    /** A loop that is no later than this has time to spare. */
+    public long punctual() {
+        return failure / 300;
+    }
+
+    /** The least time for which a node that gave up its shards takes none back. */
+    public long shortestBackoff() {
+        return failure * 2;
+    }
+}
