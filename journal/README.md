@@ -50,6 +50,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Queueing a heavy tenant before the flush](fair-queue.md)
 - [Raft without trusted numbers: where the build departs from the starting design](raft-without-trusted-numbers.md)
 - [Slow nodes and slow followers](slow-nodes.md)
+- [Few leaders, and quicker failover](few-leaders.md)
 - [The first seconds of a slow disk](slow-disk.md)
 - [Small boxes, and many of them](scale.md)
 - [Runs of the simulator and of torture](runs-of-the-checks.md)

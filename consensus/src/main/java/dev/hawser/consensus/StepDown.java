@@ -61,8 +61,7 @@ final class StepDown {
         boolean slow = isOutdone(host.peers()::prompt) || cannotServe();
         if (successor == 0) {
             int chosen = chooseSuccessor(slow);
-            // A slow leader's appends are late until it has gone, so its shards leave together, in the same flushes.
-            if (chosen != 0 && (slow || host.mayStartBackgroundChange())) {
+            if (chosen != 0 && host.mayStartBackgroundChange()) {
                 handOverAt = host.now();
                 leader.startHandOver(chosen);
             }

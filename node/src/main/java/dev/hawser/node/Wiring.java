@@ -49,7 +49,7 @@ final class Wiring implements Platform, LinkHost {
         NodeThreads threads = parts.threads();
         long failureMillis = config.failureTimeout().toMillis();
         Settings settings = Settings.of(config.node(), failureMillis, config.repairGrace().toMillis(),
-                config.memoryBytes(), config.cores());
+                config.memoryBytes(), config.cores()).withLeaderRate(config.leaderRate());
         links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),

@@ -71,6 +71,7 @@ class BundleTest {
             failure-timeout = 1  | bad failure-timeout: "1" is not a time
             network-threads = -1 | bad network-threads: "-1" is not a whole number
             cores = 0            | bad cores: "0" is not a number above 0
+            leader-rate = few    | bad leader-rate: "few" is not a whole number
             node = 2             | node is already set on line 2
             just words           | expected "name = value"
             """)

@@ -40,8 +40,17 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
         // Its heartbeats share that core with all its other work, so its peers get the whole timeout too.
         return new Settings(node, failureMillis, failureMillis, repairGraceMillis,
-                Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true,
-                0);
+                Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true, 0);
+    }
+
+    /**
+     * Lets the node's replica sets have few leaders. On one core, at up to 1,000 appends a second, a lone leader cuts
+     * the p99 by a fifth or more and saves CPU. It is off by default because at twice that load a slower machine
+     * cannot lead alone, and a leader takes seconds to add. Turn it on for a steady load: journal/few-leaders.md.
+     */
+    public Settings withLeaderRate(long rate) {
+        return new Settings(node, failureMillis, silenceMillis, repairGraceMillis, queueBytes, tailBytes,
+                maxLingerMicros, busyRate, syncBeforeSend, rate);
     }
 
     public long heartbeatMillis() {

@@ -37,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
     private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
+    /**
+     * A node that lags is handing its shards over, and their appends are slow until it has. Moving them all at once
+     * ends no sooner, and has a higher peak: journal/few-leaders.md.
+     */
+    private static final long LAGGING_BACKGROUND_CHANGE_NANOS = BACKGROUND_CHANGE_NANOS / 8;
     /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
     private static final int YIELDING = 8;
     private static final int BACKGROUND_CHANGES_AT_ONCE = 16;
@@ -220,7 +225,8 @@ public final class ReplicaHost implements Host, Peers {
         long waited = Math.min(loop.now() - nextBackgroundChangeAt,
                 BACKGROUND_CHANGES_AT_ONCE * BACKGROUND_CHANGE_NANOS);
         if (waited >= 0) {
-            nextBackgroundChangeAt = loop.now() - waited + BACKGROUND_CHANGE_NANOS;
+            nextBackgroundChangeAt = loop.now() - waited
+                    + (prompt(self()) ? BACKGROUND_CHANGE_NANOS : LAGGING_BACKGROUND_CHANGE_NANOS);
         }
         return waited >= 0;
     }

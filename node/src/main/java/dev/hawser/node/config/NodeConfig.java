@@ -20,18 +20,20 @@ import java.util.regex.Pattern;
  * @param listenPeer where to listen; others dial the addresses in the directory, which may differ
  * @param seeds peer addresses to dial while the node's copy of the directory gives it no link
  * @param memoryBytes shared out among the caches and queues
- * @param failureTimeout how long a peer may be silent before its shards elect other leaders
+ * @param failureTimeout how long a peer may be stuck before its shards elect other leaders
  * @param repairGrace how long a peer may be away before its replicas are rebuilt elsewhere
  * @param networkThreads 0 to choose by {@code cores}
  * @param cores this node's share of the machine, which paces its flushes
+ * @param leaderRate see {@link Settings#withLeaderRate}
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
         Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
-        int networkThreads, double cores) {
+        int networkThreads, double cores, int leaderRate) {
     public static final String FILE_NAME = "node.conf";
 
     private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
-            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores");
+            "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores",
+            "leader-rate");
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
     private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
@@ -70,7 +72,8 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                         Duration.ofMillis(Settings.DEFAULT_REPAIR_GRACE_MILLIS)),
                 settings.optional("network-threads", value -> number(value, 0, 64), 0),
                 settings.optional("cores", NodeConfig::cores,
-                        (double) Runtime.getRuntime().availableProcessors() / nodesInProcess));
+                        (double) Runtime.getRuntime().availableProcessors() / nodesInProcess),
+                settings.optional("leader-rate", value -> number(value, 0, 10_000_000), 0));
     }
 
     public Bundle bundle() {

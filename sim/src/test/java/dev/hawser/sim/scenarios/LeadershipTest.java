@@ -3,7 +3,6 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -109,16 +108,11 @@ class LeadershipTest {
     }
 
     @Test
-    void aSlowLeadersShardsLeaveTogetherAndSoon() {
-        Stage.play(1, Shape.plain(5, 5, 1000), s -> {
+    void aLeaderThatTurnsFarTooSlowHasGoneWithinASecond() {
+        Stage.play(5, SHARDS, s -> {
             s.run(5 * SECOND);
-            long led = shards(s).filter(s.a.boot()::leads).count();
             s.network.lag(s.a, 60 * MILLI);
-            for (int waited = 0; shards(s).filter(s.a.boot()::leads).count() == led; waited++) {
-                assertTrue(waited < 1200, "the first shard leaves in time");
-                s.run(MILLI);
-            }
-            assertFalse(leaders(s).contains(s.a));
+            s.within(SECOND, "A leads nothing", () -> !leaders(s).contains(s.a));
         });
     }
 
