@@ -161,6 +161,19 @@ class ConnectionTest implements Backend {
         assertTrue(IntStream.range(0, 1000).allMatch(_ -> served.test(1, "good")));
     }
 
+    @Test
+    void aStrangerWhoseTurnIsTooFarOffIsRefusedAndCounted() {
+        HandshakeBudget budget = new HandshakeBudget();
+        HandshakeBudget.Waiter earlier = new UnauthenticatedConnection(new EmbeddedChannel(),
+                InetAddress.ofLiteral("192.0.2.1"), budget, ChannelInboundHandlerAdapter::new, refusals::add);
+        // At 50 a second, these take the burst and the next five seconds.
+        IntStream.range(0, 506).forEach(_ -> budget.reserve(earlier, now, Long.MAX_VALUE));
+        EmbeddedChannel channel = arrive(budget, 2);
+        assertEquals("", exchange(channel, get("/healthz")));
+        assertFalse(channel.isOpen());
+        assertEquals(List.of(Refusal.HANDSHAKE_RATE), refusals);
+    }
+
     /** Each call is a new connection from the proxy's address, and each caller waits for its answer. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
