@@ -51,7 +51,7 @@ public final class Simulation {
             Fault.ISOLATE, Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.DIRECTORY_DELAY, Fault.ROTATE_KEYS,
             Fault.ROTATE_AUTHORITY, Fault.ADD_TENANT);
     /** One seed in so many has real clients, which take longer: they must outlive their leases. */
-    private static final int CLIENT_SHARE = 10;
+    static final int CLIENT_SHARE = 10;
 
     private Simulation() {}
 

@@ -20,7 +20,9 @@ class SimulationTest {
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromiseAndReachesEveryRarePath() {
-        List<Simulation.Result> results = IntStream.rangeClosed(1, SEEDS).parallel()
+        // Few seeds have real clients, and a liar reaches them in one of four, so those go on for twice as far.
+        List<Simulation.Result> results = IntStream.rangeClosed(1, 2 * SEEDS).parallel()
+                .filter(seed -> seed <= SEEDS || seed % Simulation.CLIENT_SHARE == 0)
                 .mapToObj(seed -> Simulation.run(seed, null)).toList();
         Set<Landmark> missed = EnumSet.allOf(Landmark.class);
         for (Simulation.Result result : results) {
@@ -30,8 +32,7 @@ class SimulationTest {
             missed.removeIf(landmark -> result.landmarks().get(landmark) > 0);
         }
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
-        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED,
-                Landmark.EX_MEMBER_LIED, Landmark.RETIRED_KEY_LIED));
+        missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
         assertEquals(Set.of(), missed);
     }
 

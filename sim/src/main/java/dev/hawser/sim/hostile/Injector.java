@@ -62,14 +62,17 @@ public final class Injector {
         // its own proof, so the true ones before a false one are applied; P2's check sees that they are true.
         if (counted != null && counted.reason() != Rejection.EQUIVOCATION && verdict.change != null
                 && target.engine().directory().version() == version
-                && total(counts) - total(countsBefore) >= messagesIn(frame, from)) {
+                && Math.max(1, state.replicasChangedSince(before)) + total(counts)
+                        - total(countsBefore) > messagesIn(frame, from)) {
             throw new Violation("P3 rejection",
                     target + " rejects " + what.get() + " as " + counted.reason() + ", and yet " + verdict.change);
         }
         return verdict;
     }
 
-    /** A block that its sender has sealed stands for several messages, and each is refused or heeded by itself. */
+    /**
+     * A block that its sender has sealed stands for several messages. Each is refused, or may change one replica.
+     */
     private int messagesIn(byte[] frame, Peer from) {
         List<Message> messages;
         try {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,8 @@ final class Snapshot {
 
     private final List<String> names = new ArrayList<>(512);
     private final List<Object> values = new ArrayList<>(512);
+    /** Where the values of each shard's replica end. */
+    private final List<Integer> ends = new ArrayList<>();
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(64));
 
     Snapshot(Boot boot) {
@@ -57,6 +60,7 @@ final class Snapshot {
         add("directory", directory.position());
         for (int shard = DIRECTORY; shard < directory.shardCount(); shard++) {
             add("replica", boot.engine().replica(shard));
+            ends.add(values.size());
         }
     }
 
@@ -92,6 +96,15 @@ final class Snapshot {
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** How many replicas differ. */
+    long replicasChangedSince(Snapshot before) {
+        return IntStream.range(0, ends.size()).filter(place -> !replica(place).equals(before.replica(place))).count();
+    }
+
+    private List<Object> replica(int place) {
+        return values.subList(place == 0 ? 0 : ends.get(place - 1), ends.get(place));
     }
 
     /** The first field that differs, or null. */
