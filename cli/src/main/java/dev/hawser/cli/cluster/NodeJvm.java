@@ -90,12 +90,13 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             command.addAll(sharedFlags("node-roomy"));
         }
         command.addAll(List.of("-Xmx" + heapMib() + "m", "-XX:ActiveProcessorCount=" + coresPerProcess()));
-        // The JVM refuses to start with more than a maximum that the user has chosen.
-        if (options.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+        // Sizes that follow from our heap do not fit one that the user has chosen.
+        boolean ourHeap = options.stream().noneMatch(option -> option.startsWith("-Xmx"));
+        if (ourHeap) {
             command.add("-Xms" + heapMib() / 2 + "m");
         }
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use.*GC"))) {
-            command.addAll(collector());
+            command.addAll(collector(ourHeap));
         }
         if (crowded()) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.
@@ -116,12 +117,16 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         return command;
     }
 
-    private List<String> collector() {
+    private List<String> collector(boolean ourHeap) {
         if (heapMib() < 512 || coresPerProcess() == 1) {
             return List.of("-XX:+UseSerialGC");
         }
-        return Stream.concat(Stream.of("-XX:+UseG1GC", "-XX:NewSize=" + heapMib() * 2 / 5 + "m"),
-                sharedFlags("node-g1").stream()).toList();
+        List<String> flags = new ArrayList<>(List.of("-XX:+UseG1GC"));
+        if (ourHeap) {
+            flags.add("-XX:NewSize=" + heapMib() * 2 / 5 + "m");
+        }
+        flags.addAll(sharedFlags("node-g1"));
+        return flags;
     }
 
     /** The launcher gives the same files to {@code java}. */
