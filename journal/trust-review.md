@@ -96,14 +96,16 @@ honest ones. A root could list each shard's generation and refuse both, but ever
 And once a thief has revoked the owner's key, the owner is a stranger until a signature has been checked, which a flood can
 delay; but that thief is using the authority, and could take the cluster.
 
-**Found by reading, and not fixed.** Both are under "Known gaps".
+**Found by reading.** The first is not fixed, and is under "Known gaps".
 
 - The same empty node takes *deltas* from the genesis on. A current peer with a past majority's keys can fork its copy, and
   with a retired authority can put orders in the fork, even that node's removal. Floors do not stop it, since genuine orders
   can be replayed after the false ones. The bundle must pin a position in the directory's log, and the node must apply
   nothing until a chain reaches it. That also changes how a whole cluster is restored from a copy, and was too large to do safely here.
-- Being current is judged for the node, not for each shard. Two nodes that are cut off together with a liar are a majority of
-  one shard, and then answer token reads on all of theirs. Judging each shard by its own majority would close it.
+- Being current was judged for the node, not for each shard. Two nodes that were cut off together with a liar were a majority of
+  one shard, and then answered token reads on all of theirs. Each shard now needs its own majority too (`CutOffTest`). Counting 4,096
+  shards' members at every tick would be wasteful, so a shard is counted again when a twentieth of its 27 s is spent, which can only
+  end its trust sooner. A node with no shards, which has no events to show, still takes one peer's word.
 
 **Read, with nothing found:** cursors, anchors and position saves; the builders of `ca.pem` and `crl.pem`; ALPN, envelopes and
 `cluster upgrade`, where a liar can only block the rise; the client-port probes, which are hints; and the payer rules, where a

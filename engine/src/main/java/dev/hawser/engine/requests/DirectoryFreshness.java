@@ -5,20 +5,28 @@ import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node's copy of the directory can be trusted to know of revoked credentials. Clients are turned away until
  * it is as new as the cluster's was when the node started, within {@link Settings#CUT_OFF_MILLIS} of when it last
- * matched its peers', and while the node's own key is retired.
+ * matched its peers', and while the node's own key is retired. Each shard also needs its own majority's word, so that
+ * a liar who completes one shard's majority keeps no other shard serving.
  */
 public final class DirectoryFreshness {
     /** The rest is a margin for a clock that runs slower than the operator's. */
     private static final long TRUST_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.CUT_OFF_MILLIS) * 9 / 10;
 
+    /** A shard's members are counted again once this part of its trust is spent, and not at every tick. */
+    private static final int RENEWALS = 20;
+
     private final ShardSet shards;
+    private final AtomicLongArray shardsTrustedUntil;
     private final Flusher flusher;
     private final Loop loop;
     private volatile @Nullable String starting = "this node has just started";
@@ -32,6 +40,13 @@ public final class DirectoryFreshness {
         this.flusher = flusher;
         loop = shards.loop;
         trustedUntil = loop.now() - 1;
+        shardsTrustedUntil = new AtomicLongArray(
+                LongStream.generate(() -> trustedUntil).limit(loop.directory.shardCount()).toArray());
+    }
+
+    /** Whether a majority of this shard's members has lately been no further on than the copy. From any thread. */
+    boolean isVouchedFor(int shard) {
+        return loop.platform.nanos() - shardsTrustedUntil.get(shard) <= 0;
     }
 
     /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
@@ -63,6 +78,9 @@ public final class DirectoryFreshness {
 
     private void renewTrust(long now) {
         long earned = Math.min(trustEarned(), TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis()));
+        if (earned > 0) {
+            renewShards(now + earned, earned / RENEWALS);
+        }
         if (earned > 0 && now + earned - trustedUntil > 0) {
             trustedUntil = now + earned;
         } else if (now - trustedUntil > 0) {
@@ -70,10 +88,26 @@ public final class DirectoryFreshness {
         }
     }
 
+    private void renewShards(long until, long leastGain) {
+        for (int id = 0; id < shardsTrustedUntil.length(); id++) {
+            HostedShard shard = until - shardsTrustedUntil.get(id) > leastGain ? shards.get(id) : null;
+            if (shard != null && hasLevelMajority(shard)) {
+                shardsTrustedUntil.set(id, until);
+            }
+        }
+    }
+
+    /** Peers that are ahead do not count, so one that only claims to be ahead holds nobody back. */
+    private boolean hasLevelMajority(HostedShard shard) {
+        FailureDetector failureDetector = shards.failureDetector;
+        long next = loop.directory.version() + 1;
+        return shard.replica
+                .isMajority(node -> failureDetector.reachable(node) && !failureDetector.hasSyncedDirectory(node, next));
+    }
+
     /**
      * For how many nanoseconds the present heartbeats vouch for the copy, allowing for their age. A shard's majority
-     * will do, so that an outage of the directory stops no other shard. Peers that are ahead do not count towards it,
-     * so one that only claims to be ahead holds nobody back.
+     * will do, so that an outage of the directory stops no other shard.
      */
     private long trustEarned() {
         FailureDetector failureDetector = shards.failureDetector;
@@ -81,10 +115,7 @@ public final class DirectoryFreshness {
             return 0;
         }
         long failure = loop.settings.failureNanos();
-        long version = loop.directory.version();
-        if (shards.all().stream().anyMatch(shard -> shard.replica
-                .isMajority(node -> failureDetector.reachable(node)
-                        && !failureDetector.hasSyncedDirectory(node, version + 1)))) {
+        if (shards.all().stream().anyMatch(this::hasLevelMajority)) {
             return Math.max(TRUST_NANOS - failure, failure / 2);
         }
         if (!shards.all().isEmpty()) {

@@ -211,6 +211,10 @@ public final class RequestHandler {
         if (elsewhere != null) {
             return elsewhere;
         }
+        if (!freshness.isVouchedFor(id)) {
+            loop.post(() -> reply.accept(shard.refusal()));
+            return null;
+        }
         boolean full = loop.store.backlogBytes() > loop.settings.queueBytes();
         if (full && diskStill) {
             // Not "overloaded", which clients do not retry: this node is about to lose its shards, or has.
@@ -251,7 +255,7 @@ public final class RequestHandler {
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
             return Pages.BAD_TOKEN;
         }
-        return startRead(tenant.shards().shardOf(read.stream()),
+        return startRead(tenant.shards().shardOf(read.stream()), pending,
                 shard -> reads.read(shard, pending, read, tenant, token));
     }
 
@@ -262,15 +266,19 @@ public final class RequestHandler {
         if (feed.limit() > Limits.PAGE_EVENTS) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
         }
-        return startRead(feed.shard(), shard -> reads.feed(shard, pending, feed, tenant));
+        return startRead(feed.shard(), pending, shard -> reads.feed(shard, pending, feed, tenant));
     }
 
-    private @Nullable Reply startRead(int id, Consumer<HostedShard> start) {
+    private @Nullable Reply startRead(int id, PendingRead pending, Consumer<HostedShard> start) {
         HostedShard shard = shards.get(id);
         if (shard == null) {
             return shards.misrouted(id);
         }
-        start.accept(shard);
+        if (freshness.isVouchedFor(id)) {
+            start.accept(shard);
+        } else {
+            loop.post(() -> pending.answer(shard.refusal()));
+        }
         return null;
     }
 }

@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
@@ -15,7 +16,10 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A node that cannot hear of a revocation honours the key for 30 s at most, or for a shorter repair-grace. */
@@ -82,6 +86,33 @@ class CutOffTest {
                 s.run(50 * MILLI);
             }
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void liarsThatCompleteAnotherGroupsMajorityKeepNoOtherShardServing() {
+        Stage.play(1, shape(7), s -> {
+            String token = s.commit().token();
+            s.settle();
+            List<Machine> inDirectory = s.nodes.stream()
+                    .filter(node -> node.boot().engine().replica(Shards.DIRECTORY) != null).toList();
+            Machine victim = inDirectory.stream().filter(node -> s.replica(node) != null).findFirst().orElseThrow();
+            List<Machine> liars = inDirectory.stream().filter(node -> !node.equals(victim))
+                    .sorted(Comparator.comparing(node -> s.replica(node) != null)).limit(2).toList();
+            s.assume(s.replica(liars.getFirst()) == null);
+            Map<Machine, byte[]> allIsWell = new LinkedHashMap<>();
+            liars.forEach(liar -> allIsWell.put(liar, liar.boot().engine().failureDetector().heartbeat(victim.node)));
+            s.isolate(victim);
+            s.operator.revokeCredential(s.key);
+            for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
+                allIsWell.forEach((liar, heartbeat) -> victim.boot().engine().failureDetector()
+                        .heard(Stage.peer(liar.signer()), ByteBuffer.wrap(heartbeat)));
+                s.run(50 * MILLI);
+            }
+            assertTrue(victim.boot().engine().isCurrent());
+            assertRefused(s.ask(victim, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            assertRefused(s.ask(victim, new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 1, 1)),
+                    ErrorCode.UNAVAILABLE);
         });
     }
 
