@@ -1,4 +1,4 @@
-// The "Keys and seals", "Checkpoints" and "Grounds" sections of docs/reference/formats.md.
+// The "Keys and seals", "Checkpoints" and "Trust evidence" sections of docs/reference/formats.md.
 import { createPublicKey, verify } from 'node:crypto';
 import { H, Reader, number, require, shard, string } from './encoding.mjs';
 import { controlRoster, genesis as readGenesis } from './structures.mjs';
