@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerHandle;
@@ -23,7 +26,10 @@ public class BookKeeperPeer implements Peer {
     private static final int REPLICAS = Bookies.HOSTS.size();
     private static final int MAJORITY = REPLICAS / 2 + 1;
     private static final byte[] NO_PASSWORD = {};
+    /** The caller of an add sends its five copies, and one thread fell behind at about 15,000 a second. */
+    private static final int SENDERS = 4;
 
+    private final List<ExecutorService> senders = Stream.generate(Executors::newSingleThreadExecutor).limit(SENDERS).toList();
     private final Map<Integer, LedgerHandle> ledgers = new HashMap<>();
     private BookKeeper client;
 
@@ -46,8 +52,9 @@ public class BookKeeperPeer implements Peer {
 
     @Override
     public void append(int shard, byte[] event, Consumer<Throwable> done) {
-        ledgers.get(shard).asyncAddEntry(event,
-                (code, _, _, _) -> done.accept(code == BKException.Code.OK ? null : BKException.create(code)), null);
+        LedgerHandle ledger = ledgers.get(shard);
+        senders.get((int) (ledger.getId() % SENDERS)).execute(() -> ledger.asyncAddEntry(event,
+                (code, _, _, _) -> done.accept(code == BKException.Code.OK ? null : BKException.create(code)), null));
     }
 
     @Override
