@@ -61,8 +61,8 @@ steps do not count. The floor served all that it was offered in a step that repo
   other, at 40,000 and 60,000/s, at most 8%. 0.1.0 held none, but did not meet so slow a box.
 - **BookKeeper's bookies are cheaper than Hawser's nodes, and its clients three times dearer.** Its bookies never used over
   three cores.
-- No answer of Hawser's was wrong. BookKeeper's count of stored events agreed in every run that reached it; the script's
-  time limit ended the runs in sets A and F first.
+- No answer of Hawser's was wrong. BookKeeper's count of stored events agreed on every load machine that finished it. Our time
+  limit ended the others first: those of sets A and F, and four more.
 
 ## How far to trust it
 
