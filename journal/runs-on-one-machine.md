@@ -169,7 +169,7 @@ tenants 237, pages 294, forwarded pages 474; and unread replies on the client po
 | HTTPS pages, forwarded pages, tenant feeds and the feed of all tenants | 148 to 209 | **missed** |
 | Feeds, pages, and event streams that catch up | 287 to 663 | **missed** |
 
-Where large pages are read, the collector takes [up to a third of the time](shared-pools.md).
+Where large pages are read, the collector takes [up to a third of the time](shared-pools.md). [Later runs](client-paths.md#the-press-again) supersede nine of these scenarios.
 
 ## Other loads
 

@@ -37,7 +37,7 @@ The pools bound memory, but not the rate at which it is allocated. Beside a tena
 512 MiB heap still collects for a third of the time, with full collections of up to 57 ms, and
 [the neighbour misses the latency limit](runs-on-one-machine.md#one-tenant-past-its-limits). I expected the early refusal to mend
 that, and for pages on the client port the p99 got worse (248 ms before, 594 after, one run each). Pages that go from the log
-to the socket without becoming objects are the likely remedy; it is untested.
+to the socket without becoming objects are the likely remedy. [Part of that was done later](client-paths.md).
 
 ## A wrong key behind a proxy
 

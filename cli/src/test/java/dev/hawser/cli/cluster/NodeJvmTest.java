@@ -35,6 +35,13 @@ class NodeJvmTest {
     }
 
     @Test
+    void aChosenHeapIsNotGivenTheYoungGenerationOfALargerOne() {
+        NodeJvm jvm = new NodeJvm(128 * GIB, 32, 5, 1);
+        assertTrue(jvm.command(List.of()).contains("-XX:NewSize=1638m"));
+        assertTrue(jvm.command(List.of("-Xmx512m")).stream().noneMatch(option -> option.startsWith("-XX:NewSize")));
+    }
+
+    @Test
     void aChosenCollectorReplacesTheUsualOne() {
         List<String> command = new NodeJvm(128 * GIB, 32, 5, 1).command(List.of("-XX:+UseZGC", "-Xmx1g"));
         assertEquals(List.of("-XX:+UseZGC"), command.stream().filter(option -> option.matches(".*Use.*GC")).toList());
