@@ -53,8 +53,10 @@ reads. None of its calls failed. **Every row still misses the limit of 25.** The
 | The feed of all tenants | 237 | 157 | 178 | 0.95 s; 5 |
 | Event streams that catch up | 287 to 663 | 127 | 149 | 2.0 s; 19 |
 
-The other scenarios that missed were not run again. In the last three rows a node still holds pages as objects, while
-`Pager` or `Follower` gathers them from several shards. A `List<StoredEvent>` over flat bytes would end that, and is untried.
+The other scenarios that missed were not run again. I did not find the cause of the last three rows. Under event streams
+a young collection keeps about 70 to 130 MB, where a full one finds 32 MB alive besides the humongous arrays. So dead objects in the old generation
+may be keeping young pages, or the pages that `Pager` and `Follower` hold as objects may just come in waves. A `List<StoredEvent>` over
+flat bytes would make either cheaper, and is untried.
 
 ## What failed
 
@@ -82,6 +84,5 @@ beside its sockets and wake-ups, so it is unchanged.
 
 Ten minutes earlier, on another machine, the same code scanned at 212 / 87 / 117, so few of these differences are beyond the noise.
 
-**Wrong guesses.** I took whole young generations that survived one collection, and were gone at the next, for a leak
-through dead objects. They were failed evacuations: the young generation was the whole heap. Mending that changed
-little. And a first comparison on 4-core servers, after 12 s of warm-up, measured the compilers, which had half of the CPU.
+**Wrong guesses.** I took the young generation's size for the whole cause of the full collections. Mending it left 26 of
+the 39. A first comparison on 4-core servers, after 12 s of warm-up, measured the compilers, which had half of the CPU.
