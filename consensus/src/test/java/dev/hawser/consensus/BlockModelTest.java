@@ -17,8 +17,8 @@ import dev.hawser.consensus.BlockModel.Rule;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,12 +37,16 @@ class BlockModelTest {
         return new Bounds(List.of(acts), false, Set.of(0, 1, 2));
     }
 
-    static List<Bounds> small() {
+    static Stream<Bounds> searches() {
+        return Stream.concat(small().stream(), Boolean.getBoolean("large") ? large().stream() : Stream.empty());
+    }
+
+    private static List<Bounds> small() {
         return List.of(allAcking(BLOCK), anyOrder(BLOCK, FORGERY), anyOrder(BLOCK, DAMAGE), anyOrder(BLOCK, ELECTION),
                 inOrder(BLOCK, RESTART, RESEAT));
     }
 
-    static List<Bounds> large() {
+    private static List<Bounds> large() {
         return List.of(allAcking(BLOCK, FORGERY), allAcking(BLOCK, DAMAGE), allAcking(BLOCK, ELECTION),
                 anyOrder(BLOCK, BLOCK), anyOrder(BLOCK, RESTART, RESEAT), inOrder(BLOCK, ELECTION, RESTART),
                 inOrder(ELECTION, RESTART, RESEAT, BLOCK));
@@ -65,18 +69,11 @@ class BlockModelTest {
      * only have changed since keep acks true to the moment, and are not what keeps commits safe.
      */
     @ParameterizedTest
-    @MethodSource("small")
+    @MethodSource("searches")
     void theConditionsSufficeAndSomeAreNotNeededForSafety(Bounds bounds) {
         assertKept(Promise.FAITHFUL, Set.of(), bounds);
         assertKept(Promise.SAFE, EnumSet.of(Rule.SAME_TERM, Rule.NOT_CUT, Rule.SEATED), bounds);
         assertKept(Promise.SAFE, Set.of(Rule.DECIDED_AT_SENDING), bounds);
-    }
-
-    @ParameterizedTest
-    @MethodSource("large")
-    @EnabledIfSystemProperty(named = "large", matches = "true")
-    void theSameInLongerRuns(Bounds bounds) {
-        theConditionsSufficeAndSomeAreNotNeededForSafety(bounds);
     }
 
     @ParameterizedTest
