@@ -91,6 +91,12 @@ seen them retire. Our first version stopped for good, and a simulator test showe
 a client on honest routes never came back. An objection now stands until the same node, with that key or a later one, drops it.
 Silence does not end it, or the attacker would only have to cut the honest node off again.
 
+**One retired key could stop a client,** which one of 3,200 new client seeds then found (7270002972, progress only). A removed node put
+its own seal beside a true majority's, on a head newer than the client's. The client refused any proof that had a retired seal, took
+that for a contradiction, and waited for a withdrawal that never came. Now a retired seal only fails to count. The liar could also put
+its seal in place of a true one, so an objection is judged again whenever later routes arrive. That gives a forger nothing: it is the
+verdict that the same proof would get if it came now. `TrustTest` has both cases.
+
 **What no design removes.** A majority of a shard's former members, with keys in force, makes a receipt exactly as it made
 honest ones. A root could list each shard's generation and refuse both, but every repair would then end that shard's receipts.
 And once a thief has revoked the owner's key, the owner is a stranger until a signature has been checked, which a flood can

@@ -9,6 +9,7 @@ import dev.hawser.transport.NodeConnection;
 import dev.hawser.wire.MalformedException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,7 @@ final class LateWitnesses {
     }
 
     void askThoseDue() {
+        List.copyOf(unheard.values()).forEach(Witness::reconsider);
         unheard.values().forEach(Witness::askIfDue);
     }
 
@@ -71,6 +73,9 @@ final class LateWitnesses {
         private Io.@Nullable Connection connection;
         private Reply.@Nullable Failure objection;
         private @Nullable Identity objector;
+        /** The proof that the objection rests on, and the version of the routes that it was last held against. */
+        private byte[] disputed = {};
+        private long disputedVersion;
 
         Witness(String address) {
             this.address = address;
@@ -103,12 +108,25 @@ final class LateWitnesses {
             if (objector != null && (from.node() != objector.node() || from.rank() < objector.rank())) {
                 return;
             }
+            if (reply instanceof Reply.RoutesProof proof) {
+                judge(from, proof.proof());
+            }
+        }
+
+        /**
+         * One retired key can re-sign a true head that is newer than the routes in hand, and then fall silent. Later
+         * routes show that its proof contradicts nothing.
+         */
+        void reconsider() {
+            if (objection != null && objector != null && disputedVersion != taken.head.version()) {
+                judge(objector, disputed);
+            }
+        }
+
+        private void judge(Identity from, byte[] proof) {
             SeedSurvey both = new SeedSurvey(before);
             try {
-                if (!(reply instanceof Reply.RoutesProof proof)) {
-                    return;
-                }
-                both.add(proof.proof());
+                both.add(proof);
             } catch (ProofException | MalformedException unproven) {
                 return;
             }
@@ -118,8 +136,11 @@ final class LateWitnesses {
                 both.newest();
                 objection = null;
                 unheard.remove(address);
+                hangUp();
             } catch (ProofException conflict) {
                 objector = from;
+                disputed = proof;
+                disputedVersion = taken.head.version();
                 objection = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the proof of node " + from.node()
                         + " contradicts the routes in use (" + conflict.getMessage() + "), so retired keys are in use,"
                         + " and earlier answers may have been false; connect again with a current profile");

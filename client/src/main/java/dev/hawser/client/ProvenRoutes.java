@@ -102,7 +102,7 @@ final class ProvenRoutes {
                 "it names another authority " + epoch));
         requireNotSuperseded(certificate.generation());
         TrustChain.Generation signers = signers(chain, certificate.generation(), proof.membershipProofs());
-        requireInForce(certificate.seals());
+        requireMajorityInForce(signers, certificate.seals());
         DirectoryHead next = certificate.head();
         chain.requireMajority(signers.voters(), certificate.seals(), next.digest(cluster), "the directory's head");
         ClusterMap nextMap = map;
@@ -115,7 +115,8 @@ final class ProvenRoutes {
         }
         requireNotOlder(nextMap);
         // Later successions are not taken: only those that led to a signature are confirmed by the directory.
-        int used = certificate.seals().stream().filter(seal -> signers.voters().contains(seal.node()))
+        int used = certificate.seals().stream()
+                .filter(seal -> isInForce(seal) && signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
                 learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)), proof, objections);
@@ -143,7 +144,7 @@ final class ProvenRoutes {
         }
         TrustChain.Generation reached = new TrustChain.Generation(start, givers);
         for (MembershipProof membershipProof : membershipProofs.subList(first, last + 1)) {
-            requireInForce(membershipProof.checkpoint().seals());
+            requireMajorityInForce(reached, membershipProof.checkpoint().seals());
             reached = chain.follow(reached, membershipProof);
         }
         return reached;
@@ -162,11 +163,19 @@ final class ProvenRoutes {
                 "it rests on members that had already handed the directory over");
     }
 
-    private void requireInForce(List<Seal> seals) {
+    /** A retired key's seal does not count. Nor does it spoil the others, since its holder can add it to any proof. */
+    private void requireMajorityInForce(TrustChain.Generation signers, List<Seal> seals) {
+        List<Integer> voters = signers.voters();
+        long inForce = seals.stream().filter(this::isInForce).map(Seal::node).distinct().filter(voters::contains)
+                .count();
         for (Seal seal : seals) {
-            ProofException.require(seal.signer().rank() >= known.keyFloor(seal.node()),
+            ProofException.require(inForce >= Shards.majority(voters.size()) || isInForce(seal),
                     "it is signed with a retired key of node " + seal.node());
         }
+    }
+
+    private boolean isInForce(Seal seal) {
+        return seal.signer().rank() >= known.keyFloor(seal.node());
     }
 
     private static Retirements learn(Retirements before, ClusterMap map, List<VerifyingKey> authorities,

@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -12,6 +13,8 @@ import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TenantProof;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -179,6 +183,47 @@ class TrustTest extends ClientFixture {
             long shown = timesShownTheKey(4);
             assertFails(ErrorCode.UNAVAILABLE, () -> brief.append("t", "s", event("c")));
             assertEquals(shown, timesShownTheKey(4));
+        }
+    }
+
+    @Test
+    void aRetiredSealBesideAMajorityInForceSpoilsNoProof() {
+        ProvenRoutes knowing = ProvenRoutes.founding(cluster.authority.genesis.cluster(),
+                cluster.authority.genesis.encode(), new Retirements(1, 0, Map.of(1, 2L), Map.of(), Map.of(), 0));
+        assertEquals(5, knowing.advance(signedBy(1, 2, 3)).head.version());
+        assertTrue(assertThrows(ProofException.class, () -> knowing.advance(signedBy(1, 2))).getMessage()
+                .contains("retired key of node 1"));
+    }
+
+    private RoutesProof signedBy(Integer... nodes) {
+        return RoutesProof
+                .decode(((Reply.RoutesProof) cluster.prove(cluster.map(5, cluster.members), List.of(nodes), 1))
+                        .proof());
+    }
+
+    @Test
+    void anObjectionThatLaterRoutesExplainEndsThoughItsNodeFallsSilent() throws InterruptedException {
+        cluster.node(1).keyFloor = 2;
+        cluster.node(1).useKey(2);
+        Reply older = cluster.prove(cluster.map(2, cluster.members), List.of(2, 3), 1);
+        Reply resigned = cluster.prove(cluster.map(3, cluster.members), List.of(1, 2), 1);
+        AtomicReference<Reply> honest = new AtomicReference<>(older);
+        AtomicReference<Reply> late = new AtomicReference<>(MockCluster.SILENCE);
+        cluster.routesVersion = 2;
+        cluster.script = (node, request) -> node == 4
+                ? late.get()
+                : request instanceof Request.ProveRoutes ? honest.get() : null;
+
+        try (HawserClient fresh = HawserClient.connect(cluster.profile(3, 4), PATIENT)) {
+            assertEquals(1, fresh.append("t", "s", event("a")).version());
+            late.set(resigned);
+            HawserClient brief = fresh.withTimeout(Duration.ofSeconds(1));
+            await(() -> brief.appendAsync("t", "s", event("b")).handle(
+                    (saved, failure) -> failure != null && failure.getMessage().contains("contradicts the routes"))
+                    .join());
+            late.set(MockCluster.SILENCE);
+            honest.set(cluster.prove(cluster.map(4, cluster.members), List.of(2, 3), 1));
+            assertEquals(1, fresh.append("t", "s", event("c")).written());
         }
     }
 
