@@ -55,7 +55,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Small boxes, and many of them](scale.md)
 - [Runs of the simulator and of torture](runs-of-the-checks.md)
 - [Runs of the store alone](runs-of-the-store.md)
-- [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): every figure of release 0.1.0
+- [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): the runs behind the manual's figures, and every figure of release 0.1.0
 - [Rereading the caveats](trust-gaps.md)
 - [Two wrong answers](two-wrong-answers.md)
 - [Versions, levels and one last full stop](versions.md)

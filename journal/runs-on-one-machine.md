@@ -1,7 +1,8 @@
 # Runs on one machine
 
 Every run behind release 0.1.0's figures, with its commit and its verdict against the targets that the design set. The manual
-has [the current figures](../docs/reference/performance.md). Only [one section](#one-tenant-past-its-limits) is from after that release.
+has [the current figures](../docs/reference/performance.md). Two sections are from after that release:
+[the runs behind those figures](#with-blocks-beside-010), and [a tenant past its limits](#one-tenant-past-its-limits).
 
 Five node processes and the load generator share one virtual machine: 32 AMD EPYC cores, 125 GB of memory, one virtual
 disk, JDK 25. Signatures, mutual TLS and syncs are on. For many machines, see [scale](runs-at-scale.md).
@@ -9,6 +10,60 @@ disk, JDK 25. Signatures, mutual TLS and syncs are on. For many machines, see [s
 The [standard load](../docs/internals/bench.md) is 2 KB events from 40,000 tenants on 4,096 shards of five replicas, each read back once.
 The **latency limit** is a p99 of 25 ms in every 5 s window and a p99.9 of 100 ms, for appends and reads; a refusal is a
 miss. **Capacity** is the highest rate within it, for the worse of flat and skewed tenants.
+
+## With blocks, beside 0.1.0
+
+`91862580` and release 0.1.0 (`b07053b`) ran in turn, three times, on one machine that had touched 40 GB of its memory. Each ran
+its own `bench/run`, with `CAPACITY=60000 MEASURE=10 WARMUP=2 SETUP=6 DISK_GB=40` and the scenarios in the order shown. All six
+exited with 0, so no answer was wrong. These are all of [their lines](../bench/README.md#a-line), and no run was discarded.
+
+```text
+b07053b, run 1
+flat:60000 MISS 59883/s append 9.4/23/26/45 read 1.2/7/8/17 stall 63 elections 0 cpu 279
+kill:30000 MISS 30062/s append 6.5/38/49/147 read 0.8/8.6/12/17 stall 211 elections 820 cpu 274
+
+91862580, run 1
+flat:60000 ok 59927/s append 7.6/17/20/36 read 0.7/3.7/4.1/8.1 stall 55 elections 0 cpu 209 client-cpu 34
+kill:30000 MISS 30076/s append 5.7/46/60/169 read 0.5/13/21/29 stall 242 elections 820 cpu 230 client-cpu 40
+skewed:60000 ok 60012/s append 7.9/16/18/25 read 0.7/3.4/3.7/7 stall 45 elections 0 cpu 213 client-cpu 32
+flat:80000 MISS 55495/s append 104/10000/10000/10000 read 1.5/15/24/39 stall 451 elections 0 cpu 205 client-cpu 44 refused overloaded=241998
+cut-off:30000 MISS 30043/s append 5.8/118/336/528 read 0.6/42/48/56 stall 589 elections 820 cpu 278 client-cpu 38
+freeze:30000 MISS 29933/s append 6.1/60/243/442 read 0.7/18/23/38 stall 529 elections 1122 cpu 291 client-cpu 40
+
+b07053b, run 2
+flat:60000 MISS 60087/s append 8/23/35/62 read 1/6.6/8.1/19 stall 74 elections 0 cpu 265
+kill:30000 MISS 30089/s append 5.8/46/62/188 read 0.7/6.9/11/16 stall 246 elections 820 cpu 267
+
+91862580, run 2
+flat:60000 MISS 59982/s append 7.9/22/33/57 read 0.8/5.2/6.1/13 stall 73 elections 0 cpu 215 client-cpu 34
+kill:30000 MISS 29951/s append 6/51/67/187 read 0.6/12/19/26 stall 244 elections 820 cpu 238 client-cpu 41
+skewed:60000 ok 59922/s append 7.7/16/18/27 read 0.7/3.4/3.8/7.4 stall 40 elections 0 cpu 213 client-cpu 32
+flat:2000 ok 1997/s append 1.7/3.5/3.6/5.8 read 0.2/0.9/0.9/3.3 stall 9 elections 0 cpu 2869 client-cpu 230
+http:30000 ok 30001/s append 8.2/18/20/27 read 0.7/6.5/7.7/14 stall 43 elections 0 cpu 603 client-cpu 157
+hot-stream:6000 ok 5981/s append 3.7/6.1/6.1/9.2 read 0.3/1.2/1.4/3.6 stall 7 elections 0 cpu 1188 client-cpu 117
+hot-stream/neighbours:6000 ok 5982/s append 3.6/6.1/6.6/9.5 read 0.3/1.2/1.3/3.2 stall 12 elections 0 cpu 1188 client-cpu 134
+
+b07053b, run 3
+flat:60000 ok 59967/s append 8.4/19/24/38 read 1.1/6.7/6.7/13 stall 59 elections 0 cpu 270
+kill:30000 MISS 30020/s append 5.9/38/50/144 read 0.6/7.6/11/18 stall 203 elections 820 cpu 261
+
+91862580, run 3
+flat:60000 MISS 60017/s append 7.7/21/27/46 read 0.8/3.7/4/9 stall 61 elections 0 cpu 210 client-cpu 34
+kill:30000 MISS 29955/s append 5.7/47/62/169 read 0.6/13/20/27 stall 239 elections 820 cpu 241 client-cpu 39
+skewed:60000 ok 60026/s append 7.9/16/17/25 read 0.7/3.5/3.9/7.3 stall 50 elections 0 cpu 211 client-cpu 32
+flat:80000 MISS 63455/s append 60/10000/10000/10000 read 1.1/11/15/25 stall 411 elections 0 cpu 187 client-cpu 40 refused overloaded=159807
+cli-append least/median/most ms 475/503/550
+overload:120000 served 95189/s with p99 342 refused 252029 in p50/p99 1/11 unknown 0 elections 0 lag 19 NOT normal at the end p99 by second since 99,65,60,38,66,59,30,31,60,66
+```
+
+- **CPU fell by 22%** at 60,000 a second, from a median of 270 µs to 210, and the reads' p99 from 6.7 ms to 3.7.
+- **No higher capacity was shown.** Each build held the limit in one flat run of three. `flat` came first, after a lighter warm-up than
+  [the one below](#capacity), which may be why `skewed` did better. Nothing between 60,000 and 80,000 was tried.
+- **80,000 was not served,** though a new cluster served 95,000 in `overload`. Both runs came straight after three other loads, so we
+  suspect the disk. We did not measure it.
+- **A kill is no quicker, and perhaps slower:** stalls of 239 to 244 ms against 203 to 246, and a reads' p99 of 12 to 13 ms against 6.9 to 8.6.
+- **`hawser append` took a median of 503 ms,** where 0.1.0 had taken 417. That was on another machine, and just after `flat:80000` here,
+  so it does not show a regression, nor rule one out.
 
 ## Capacity
 
