@@ -49,3 +49,27 @@ progress, two finished the rotation and the moves, and one had not yet; all were
 `--rate 500`, 696f24a passed twice. `frames-in-flight` was not run.
 
 [Another entry](bugs-found-by-torture.md) has earlier runs, and what they found.
+
+## After blocks
+
+A model that wrote none of the code listed the promises, wrote a recorder and a checker of its own, and ran two rounds on commit
+91862580 with different seeds. Its checker caught 12 of 12 doctored records. **No rule of safety was broken. Several runs failed on progress.**
+
+| | Round 1 | Round 2 |
+|---|---|---|
+| Operations recorded on five four-core machines; appends confirmed | 197,649; 68,594 | 179,446; 59,696 |
+| Torture runs on 8 cores that passed, and their faults | 8 of 16; 146 | 13 of 21; 246 |
+| Seeds: plain; with clients; hostile | 7,800; 3,200; 1,480 | 10,200; 4,800; 2,200 |
+
+Each round had six real power cuts, three of them on all five nodes, four partitions, a pause, two kills, two emptied disks, two old
+disks and two slowdowns. Bounded resources were barely checked, and forged frames on real sockets, event streams and upgrades not at all.
+
+| Failure | What is known |
+|---|---|
+| `moves`, 10 of 10 on 8 cores, three of them at `--rate 500` | Six failed on progress, and four ended on client timeouts. That rate passed twice before blocks, and we have not traced the difference. Seeds 83801 and 71701 then passed at the default rate on 32 cores, at 1ee6147c. |
+| `frames-in-flight`, 4 of 4 on 8 cores | It never held 50,000 records. Seed 71901 then passed on 32 cores, at 1ee6147c. |
+| `add`, twice | Torture chose ports inside those machines' ephemeral range, which begins at 16,384. Not fixed. |
+| Client seed 7270002972 | [A real bug](trust-review.md#the-second-review), fixed in 1ee6147c. The 3,000 client seeds from 7270002001 then passed. |
+| Writes stopped for 108 s and 75 s | After a power cut of all five, with one disk emptied and one old, at 2.5 GB a node. With good disks it was 17 to 24 s. Not traced. |
+
+After round 2, `verify --data` passed on all five disks with equal counts of events. Their counts of entries differed by up to 410, which was not investigated.
