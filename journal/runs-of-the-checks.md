@@ -73,3 +73,11 @@ disks and two slowdowns. Bounded resources were barely checked, and forged frame
 | Writes stopped for 108 s and 75 s | After a power cut of all five, with one disk emptied and one old, at 2.5 GB a node. With good disks it was 17 to 24 s. Not traced. |
 
 After round 2, `verify --data` passed on all five disks with equal counts of events. Their counts of entries differed by up to 410, which was not investigated.
+
+**After the client's fix,** another such model repeated part of the check on 250baba9, and nothing failed: 160,008 recorded operations
+through two power cuts, a partition, a pause and a kill; eight runs of torture with 149 faults; and 7,200 new client seeds. It left out
+emptied and old disks on the five machines.
+
+**Planted bugs,** at 91862580: 87 of the 92 were run, and all were caught. `believe-an-unsigned-map` and `lease-from-the-reply` were caught
+by an exception and not by a named check. Not run: `skip-the-survey-after-idleness`, `trust-a-comparison`, `unknown-is-a-failure`,
+`vote-for-a-shorter-log` and `wait-for-a-longer-history`.
