@@ -5,6 +5,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.node.config.NodeConfig;
@@ -115,6 +116,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public MachineLoad machineLoad() {
+        return parts.threads().machineLoad();
     }
 
     @Override

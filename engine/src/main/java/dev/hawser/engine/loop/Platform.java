@@ -14,6 +14,9 @@ public interface Platform {
     /** The time of day, which is recorded with events and never acted on. */
     long wallMillis();
 
+    /** The newest reading, which is renewed five times a second. It costs nothing to ask, from any thread. */
+    MachineLoad machineLoad();
+
     /** Unpredictable in production. Called from any thread. */
     RandomGenerator random();
 

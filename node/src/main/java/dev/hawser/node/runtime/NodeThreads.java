@@ -1,10 +1,12 @@
 package dev.hawser.node.runtime;
 
 import dev.hawser.api.pools.Payer;
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +29,7 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService bulk;
     private final FairExecutor bulkInTurns;
     private final ExecutorService keys = pool("hawser-keys", 1);
+    private final CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
     private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
@@ -41,6 +44,8 @@ public final class NodeThreads implements AutoCloseable {
         int bulkThreads = Math.clamp(cores, 2, 12);
         bulk = pool("hawser-bulk", bulkThreads);
         bulkInTurns = new FairExecutor(bulk, bulkThreads);
+        var _ = heartbeats.scheduleWithFixedDelay(() -> cpuMeter.sample(System.nanoTime()), 0, CpuMeter.PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     /** For a node that has the process to itself. */
@@ -67,6 +72,10 @@ public final class NodeThreads implements AutoCloseable {
 
     public EventLoop heartbeats() {
         return heartbeats.next();
+    }
+
+    public MachineLoad machineLoad() {
+        return cpuMeter.load();
     }
 
     public EventLoop engine() {

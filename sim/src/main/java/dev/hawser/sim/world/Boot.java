@@ -7,6 +7,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
@@ -189,6 +190,11 @@ public final class Boot implements Platform {
     @Override
     public long wallMillis() {
         return 1_800_000_000_000L + (long) (world.scheduler.now() * clockRate) / MILLI;
+    }
+
+    @Override
+    public MachineLoad machineLoad() {
+        return machine.load.get();
     }
 
     @Override

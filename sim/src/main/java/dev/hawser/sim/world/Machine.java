@@ -1,5 +1,6 @@
 package dev.hawser.sim.world;
 
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and bundle, which outlast its processes. A twin is a second machine with the same node id. */
@@ -18,6 +20,7 @@ public final class Machine {
     final Set<Machine> unheardBy = new HashSet<>();
     /** The key floors in the bundle, which an old disk does not take back. */
     final Map<Integer, Long> knownFloors = new HashMap<>();
+    Supplier<MachineLoad> load = () -> new MachineLoad(1, 0.9, 0);
     Signer signer;
     boolean firstBoot;
 
@@ -136,6 +139,11 @@ public final class Machine {
     /** What the last process wrote, or null if the disk has been tampered with since. */
     public @Nullable WatchedStore lastStore() {
         return rotten ? null : lastStore;
+    }
+
+    /** Sets what the node reads of its cores. Simulated work takes no time, so by itself the machine is nearly idle. */
+    public void reportLoad(Supplier<MachineLoad> readings) {
+        load = readings;
     }
 
     /** While stalled, no write or sync finishes, and none fails. */

@@ -1,0 +1,20 @@
+package dev.hawser.engine.loop;
+
+/**
+ * How busy the cores that this process may use were in the last fifth of a second, whoever used them. The kernel counts
+ * in hundredths of a second, so one reading of one core is good to about 5%: smooth it before judging by it.
+ *
+ * @param cores how many the process may use, by its affinity and its container's quota
+ * @param idle the share of their time, 0 to 1, that the process could have had and nobody used
+ * @param stolen the share for which they had work and the hypervisor ran something else
+ */
+public record MachineLoad(double cores, double idle, double stolen) {
+    /** Stands in where the system does not say, and until the first reading. It is neither short of time nor idle. */
+    public static MachineLoad unknown(double cores) {
+        return new MachineLoad(cores, 0.5, 0);
+    }
+
+    public double idleCores() {
+        return cores * idle;
+    }
+}
