@@ -9,7 +9,6 @@ import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +75,7 @@ public interface Host {
      *
      * @param pastTerm read on until an entry of a later term than this, even past the usual size
      */
-    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then);
+    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<Slice> then);
 
     /** Takes a place among the elections that this node runs at once, if one is free. */
     boolean mayStand(boolean preferred);

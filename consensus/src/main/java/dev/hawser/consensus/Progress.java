@@ -3,9 +3,11 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +120,8 @@ final class Progress {
         }
         loading = true;
         long after = sent;
-        host.loadRuns(replica.shard, node, after + 1, divergedTerm, batches -> {
+        host.loadRuns(replica.shard, node, after + 1, divergedTerm, slice -> {
+            List<SealedBatch> batches = slice.parts();
             loading = false;
             activeAt = host.now();
             // A node that has left must not get the entry that says so. If the leader then lost it, that node would

@@ -1,11 +1,10 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Slice;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.log.SealedBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +34,7 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 8;
 
     /** {@code after} is the time of the entry before, if this goes on from another load, and otherwise 0. */
-    record Load(int shard, long from, long pastTerm, Consumer<List<SealedBatch>> then, long after, long number) {}
+    record Load(int shard, long from, long pastTerm, Consumer<Slice> then, long after, long number) {}
 
     private static final class Lane {
         final TreeSet<Load> loads = new TreeSet<>(
@@ -60,7 +59,7 @@ public final class CatchUp {
         reader = new CatchUpReader(loop, repairs);
     }
 
-    void load(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then) {
+    void load(int shard, int node, long from, long pastTerm, Consumer<Slice> then) {
         lanes.computeIfAbsent(node, _ -> new Lane()).loads
                 .add(new Load(shard, from, pastTerm, then, deliveredThrough, loadCount++));
     }
@@ -72,7 +71,7 @@ public final class CatchUp {
         for (Map.Entry<Integer, Lane> entry : lanes.entrySet()) {
             Lane lane = entry.getValue();
             while (!lane.loads.isEmpty() && !failureDetector.reachable(entry.getKey())) {
-                lane.loads.removeFirst().then.accept(List.of());
+                lane.loads.removeFirst().then.accept(Slice.NONE);
             }
             if (!lane.probes.isEmpty()) {
                 lane.probes.values().removeIf(sentAt -> loop.now() - sentAt > loop.timeouts.retry());
@@ -103,7 +102,7 @@ public final class CatchUp {
             loads.add(newest ? lane.loads.removeLast() : lane.loads.removeFirst());
         }
         lane.tasks++;
-        loop.offload(() -> reader.read(loads, mostRuns), batches -> {
+        loop.offload(() -> reader.read(loads, mostRuns * CatchUpReader.LEAST_RUN_BYTES), batches -> {
             lane.tasks--;
             lane.loads.addAll(loads.subList(batches.size(), loads.size()));
             for (int i = 0; i < batches.size(); i++) {
@@ -115,11 +114,9 @@ public final class CatchUp {
         });
     }
 
-    private void deliver(Load load, List<SealedBatch> batches) {
-        deliveredThrough = !batches.isEmpty() && batches.getLast().last().body() instanceof EventBatch last
-                ? last.timeMillis()
-                : load.after;
-        load.then.accept(batches);
+    private void deliver(Load load, Slice slice) {
+        deliveredThrough = slice.timeMillis() == 0 ? load.after : slice.timeMillis();
+        load.then.accept(slice);
         deliveredThrough = 0;
     }
 }

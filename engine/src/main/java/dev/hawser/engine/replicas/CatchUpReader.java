@@ -1,5 +1,6 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Slice;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.log.SealedBatch;
@@ -10,12 +11,10 @@ import java.util.List;
 /** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, so it never runs on the loop. */
 final class CatchUpReader {
     private static final int BATCH_BYTES = 256 << 10;
-    /** A shard has one read at a time, so one that is copied alone needs larger ones. */
-    private static final int LONE_BATCH_BYTES = 1 << 20;
     /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
     private static final int MAX_BATCH_BYTES = 12 << 20;
     /** What a sealed batch counts as at least, for its signature. */
-    private static final int LEAST_RUN_BYTES = 2048;
+    static final int LEAST_RUN_BYTES = 2048;
     static final int MOST_RUNS = BATCH_BYTES / LEAST_RUN_BYTES;
 
     private final Loop loop;
@@ -26,35 +25,39 @@ final class CatchUpReader {
         this.repairs = repairs;
     }
 
-    /** A batch for each of the first few loads: as many as make one task worth its hand-off. */
-    List<List<SealedBatch>> read(List<CatchUp.Load> loads, int mostRuns) {
-        List<List<SealedBatch>> batches = new ArrayList<>();
-        long bytes = 0;
-        long runs = 0;
-        while (batches.size() < loads.size() && Math.max(bytes, runs * LEAST_RUN_BYTES) < BATCH_BYTES) {
-            batches.add(read(loads.get(batches.size()), mostRuns, loads.size() == 1 ? LONE_BATCH_BYTES : BATCH_BYTES));
-            bytes += batches.getLast().stream().mapToLong(SealedBatch::weight).sum();
-            runs += batches.getLast().size();
+    /** A slice for each of the first few loads: as many as make one task worth its hand-off. */
+    List<Slice> read(List<CatchUp.Load> loads, int maxBytes) {
+        List<Slice> slices = new ArrayList<>();
+        for (long bytes = 0; slices.size() < loads.size() && bytes < BATCH_BYTES;) {
+            CatchUp.Load load = loads.get(slices.size());
+            slices.add(read(load.shard(), load.from(), load.pastTerm(), maxBytes));
+            bytes += Math.max(slices.getLast().bytes(), slices.getLast().parts().size() * (long) LEAST_RUN_BYTES);
         }
-        loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, bytes);
-        return batches;
+        return slices;
     }
 
-    private List<SealedBatch> read(CatchUp.Load load, int mostRuns, int mostBytes) {
+    /**
+     * Reads from an index on, until it has about {@code maxBytes}. The slice is empty if the read failed.
+     *
+     * @param pastTerm read on until an entry of a later term than this, even past that size
+     */
+    Slice read(int shard, long from, long pastTerm, int maxBytes) {
         List<SealedBatch> batches = new ArrayList<>();
         try {
             int bytes = 0;
-            for (SealedBatch batch = loop.store.run(load.shard(), load.from()); batch != null;) {
+            for (SealedBatch batch = loop.store.run(shard, from); batch != null;) {
                 batches.add(batch);
                 bytes += batch.weight();
-                boolean enough = batch.last().term() > load.pastTerm()
-                        ? bytes >= mostBytes || batches.size() >= mostRuns
+                boolean enough = batch.last().term() > pastTerm
+                        ? Math.max(bytes, batches.size() * LEAST_RUN_BYTES) >= maxBytes
                         : bytes >= MAX_BATCH_BYTES;
-                batch = enough ? null : loop.store.run(load.shard(), batch.last().index() + 1);
+                batch = enough ? null : loop.store.run(shard, batch.last().index() + 1);
             }
         } catch (DamagedException damage) {
             repairs.found(damage);
         }
-        return batches;
+        Slice slice = new Slice(batches);
+        loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, slice.bytes());
+        return slice;
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.consensus.Blocks;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
+import dev.hawser.consensus.Slice;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.engine.flow.CampaignWindow;
@@ -29,7 +30,6 @@ import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.storage.Store;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +211,7 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<List<SealedBatch>> then) {
+    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<Slice> then) {
         catchUp.load(shard, node, from, pastTerm, then);
     }
 
