@@ -14,8 +14,11 @@ import java.util.Objects;
 public record Build(String version, int newestLevel, Map<Class<?>, Integer> kindLevels) {
     /** Of every genesis. */
     public static final int FIRST_LEVEL = 1;
+    /** What came after format 2's release. */
+    public static final int SECOND_LEVEL = 2;
     public static final Build CURRENT = new Build(
-            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), 1, Map.of());
+            Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), SECOND_LEVEL,
+            Map.of());
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {

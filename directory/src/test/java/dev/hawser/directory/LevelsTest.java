@@ -27,7 +27,7 @@ class LevelsTest {
     private static final Build NEWER = new Build("next", 2, Map.of(Change.SetQuota.class, 2));
 
     private final TestCluster cluster = new TestCluster(5, 5, 4);
-    private final Directory older = cluster.directory;
+    private final Directory older = new Directory(cluster.genesis, new Build("before", 1, Map.of()));
     private final Directory newer = new Directory(cluster.genesis, NEWER);
     private final Id128 id = Id128.random(cluster.random);
 
@@ -134,6 +134,7 @@ class LevelsTest {
 
     private void commit(byte[] record) {
         cluster.commit(record);
+        assertTrue(older.apply(cluster.log.getLast()).advanced());
         assertTrue(newer.apply(cluster.log.getLast()).advanced());
     }
 

@@ -195,6 +195,11 @@ public final class Engine {
         return reply;
     }
 
+    /** Has the order that the cluster was founded with appended, once this node leads the directory. */
+    public void holdFirstOrder(byte[] order) {
+        loop.post(() -> directoryWriter.holdFirstOrder(order));
+    }
+
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */
     public CompletableFuture<Reply> vouch(Vouch vouch) {
         return onLoop(() -> vouching.apply(vouch));

@@ -2,6 +2,7 @@ package dev.hawser.node;
 
 import dev.hawser.api.pools.Payer;
 import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.engine.Engine;
@@ -68,7 +69,11 @@ final class Wiring implements Platform, LinkHost {
         keyRotation = new KeyRotation(parts, links, engine);
     }
 
-    void start() {
+    void start() throws IOException {
+        Path firstOrder = parts.config().bundle().firstOrder();
+        if (directory.level() == Build.FIRST_LEVEL && Files.exists(firstOrder)) {
+            engine.holdFirstOrder(Files.readAllBytes(firstOrder));
+        }
         keyRotation.directoryChanged();
         links.connect(directory.peersOf(parts.config().node()));
         links.start();

@@ -124,6 +124,12 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(world, operator, clients, faults);
         world.trace(() -> world.shape + " " + faults);
         world.machines().forEach(Machine::start);
+        // Most clusters are founded at the newest level. The rest are upgraded under load, or never.
+        if (!dice.oneIn(4)) {
+            operator.raiseLevel();
+        } else if (dice.oneIn(2)) {
+            world.scheduler.after(dice.nextLong(shortest), operator::raiseLevel);
+        }
         clients.addTenant();
         clients.addTenant();
         // Most seeds let the cluster form first; the rest test the founding itself.

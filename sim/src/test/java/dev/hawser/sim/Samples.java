@@ -70,6 +70,7 @@ public final class Samples {
         Operator operator = new Operator(world);
         Clients clients = new Clients(world, operator);
         world.machines().forEach(Machine::start);
+        operator.raiseLevel();
         clients.addTenant();
         clients.start(100 * MILLI);
         world.scheduler.run(2 * SECOND);

@@ -66,6 +66,8 @@ final class OperatedCluster implements AutoCloseable {
         ClusterFounder.found(dir, IntStream.rangeClosed(1, nodes).mapToObj(spec::listening).toList(), shards,
                 spec.replicas(), spec.setsPerNode(), _ -> lines);
         start(IntStream.rangeClosed(1, nodes).toArray());
+        await("every node is at the founder's level", () -> running.values().stream()
+                .allMatch(node -> node.engine().directory().level() == Build.CURRENT.newestLevel()));
         awaitAtRest();
     }
 

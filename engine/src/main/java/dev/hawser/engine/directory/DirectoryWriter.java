@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
@@ -55,6 +56,7 @@ public final class DirectoryWriter {
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
     /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
     private final Set<List<Integer>> takenThisSecond = new HashSet<>();
+    private byte @Nullable [] firstOrder;
     private boolean publishing;
     private long reportsDueAt;
 
@@ -79,6 +81,23 @@ public final class DirectoryWriter {
     public void onReport(int from, Message.Report report) {
         if (reportsThisSecond.merge(from, 1, Integer::sum) <= REPORTS_PER_PEER_PER_SECOND) {
             relay(report);
+        }
+    }
+
+    /** Keeps the order that the cluster was founded with, to append if this node leads before the directory has it. */
+    public void holdFirstOrder(byte[] order) {
+        firstOrder = order;
+    }
+
+    private void appendFirstOrder() {
+        byte[] order = firstOrder;
+        HostedShard shard = shards.get(Shards.DIRECTORY);
+        if (order == null || shard == null || !shard.replica.takesProposals()) {
+            return;
+        }
+        firstOrder = null;
+        if (loop.directory.wantsReport(order)) {
+            append(List.of(order), reply -> firstOrder = reply instanceof Reply.Appended ? null : order);
         }
     }
 
@@ -210,6 +229,7 @@ public final class DirectoryWriter {
 
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
+        appendFirstOrder();
         if (!reports.isEmpty() && loop.now() - reportsDueAt >= 0) {
             appendReports();
         }

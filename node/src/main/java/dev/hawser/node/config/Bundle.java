@@ -4,6 +4,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.SecretKeys;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
@@ -30,6 +31,14 @@ public record Bundle(Path folder) {
     /** Enough for a few to be up, and few enough that a large cluster's files stay short. */
     private static final int SEEDS = 5;
 
+    record FirstKeys(SecretKeys secrets, IssuedKey issued) {
+        static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node) {
+            SecretKeys secrets = SecretKeys.generate();
+            return new FirstKeys(secrets,
+                    authority.issue(cluster, node.id(), 1, secrets.publicKeys(), Authority.hostsOf(node)));
+        }
+    }
+
     /**
      * Makes a node's keys and writes its bundle into a folder that holds none.
      *
@@ -38,11 +47,12 @@ public record Bundle(Path folder) {
      */
     public static Bundle create(Path folder, Genesis genesis, Topology topology, Authority authority, NodeSpec node,
             Map<String, String> settings) throws IOException {
-        return create(folder, genesis.cluster(), genesis.encode(), topology, authority, node, settings);
+        return create(folder, genesis.cluster(), genesis.encode(), topology,
+                FirstKeys.issue(genesis.cluster(), authority, node), node, settings);
     }
 
-    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, Authority authority,
-            NodeSpec node, Map<String, String> settings) throws IOException {
+    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, FirstKeys keys, NodeSpec node,
+            Map<String, String> settings) throws IOException {
         Bundle bundle = new Bundle(folder);
         if (Files.exists(bundle.keys())) {
             throw new IOException(folder + " already holds a node's keys; choose an empty folder");
@@ -50,9 +60,7 @@ public record Bundle(Path folder) {
         String config = configText(cluster, topology.active(), node, settings);
         OwnerOnly.createFolders(bundle.keys());
         OwnerOnly.tighten(folder);
-        SecretKeys secrets = SecretKeys.generate();
-        KeyRing.save(bundle.keys(), secrets,
-                authority.issue(cluster, node.id(), 1, secrets.publicKeys(), Authority.hostsOf(node)));
+        KeyRing.save(bundle.keys(), keys.secrets(), keys.issued());
         KnownTrust.save(bundle.keys(), KnownTrust.Facts.of(topology));
         PrivateFiles.replace(bundle.genesisFile(), genesis);
         PrivateFiles.replace(bundle.config(), config);
@@ -100,6 +108,11 @@ public record Bundle(Path folder) {
     /** While this file exists, an empty data folder means new shards, not lost ones. Only founding writes it. */
     public Path firstBoot() {
         return folder.resolve("first-boot");
+    }
+
+    /** The order that raises a new cluster to its founder's level. Only the directory's first members have it. */
+    public Path firstOrder() {
+        return folder.resolve("first-order");
     }
 
     /** Whether the node has learned of its removal, so that it will not start. */

@@ -5,11 +5,19 @@ import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.files.OwnerOnly;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.Der;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,12 +56,18 @@ public final class ClusterFounder {
                 AuthorityKey.first(authority.signingKey().publicKey(), Der.bytes(authority.ca())), adminKey.hash());
         byte[] encoded = genesis.encode();
         OwnerOnly.createFolders(out);
+        List<Bundle.FirstKeys> keys = nodes.parallelStream()
+                .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node)).toList();
+        byte[] firstOrder = firstOrder(genesis.cluster(), authority, keys);
         List<Bundle> bundles;
         try {
             bundles = nodes.parallelStream().map(node -> {
                 try {
                     Bundle bundle = Bundle.create(bundleFolder(out, node.id()), genesis.cluster(), encoded,
-                            genesis.topology(), authority, node, settings.apply(node));
+                            genesis.topology(), keys.get(node.id() - 1), node, settings.apply(node));
+                    if (genesis.voters(Shards.DIRECTORY).contains(node.id())) {
+                        PrivateFiles.replace(bundle.firstOrder(), firstOrder);
+                    }
                     PrivateFiles.replace(bundle.firstBoot(),
                             "The node deletes this file on its first start. Never put it back.\n");
                     return bundle;
@@ -73,6 +87,23 @@ public final class ClusterFounder {
         AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
         admin.save(adminProfile(out));
         return new Founded(genesis, admin, authority, bundles);
+    }
+
+    /**
+     * A genesis cannot name a level, since its layout is fixed for ever. So the founder, who alone ever holds every node's
+     * key, signs the order that {@code cluster upgrade} would give.
+     */
+    private static byte[] firstOrder(Hash cluster, Authority authority, List<Bundle.FirstKeys> keys) {
+        Id128 id = Id128.random(new SecureRandom());
+        int level = Build.CURRENT.newestLevel();
+        Hash statement = Change.RaiseLevel.digest(cluster, id, level);
+        List<Seal> consents = keys.stream()
+                .map(each -> new Signer(cluster, each.issued().keyCertificate(), each.secrets().signing())
+                        .seal(statement))
+                .toList();
+        return new SignedCommand(id, "founding", System.currentTimeMillis(),
+                List.of(new Change.RaiseLevel(level, consents)))
+                .sign(cluster, authority.epoch(), authority.signingKey());
     }
 
     public static Path bundleFolder(Path out, int node) {

@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
@@ -15,6 +16,8 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Vouch;
@@ -92,6 +95,16 @@ public final class Operator {
 
     public void createTenant(String name, int width, Consumer<String> withKey) {
         issueCredential(List.of(new Change.CreateTenant(name, Id128.random(dice), width, 0)), name, withKey);
+    }
+
+    /** As {@code cluster upgrade} does, with every member's consent. It is refused if a key or a member changes meanwhile. */
+    public void raiseLevel() {
+        Id128 id = Id128.random(dice);
+        int level = Build.CURRENT.newestLevel();
+        Hash statement = Change.RaiseLevel.digest(world.cluster(), id, level);
+        List<Seal> consents = world.machines().stream().map(machine -> machine.signer().seal(statement)).toList();
+        waiting++;
+        submit(new SignedCommand(id, "operator", 0, List.of(new Change.RaiseLevel(level, consents))), _ -> {});
     }
 
     public void revokeCredential(String key) {

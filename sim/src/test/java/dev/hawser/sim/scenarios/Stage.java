@@ -141,6 +141,7 @@ final class Stage {
 
     private void perform(Consumer<Stage> script) {
         nodes.forEach(Machine::start);
+        operator.raiseLevel();
         operator.createTenant(TENANT, 1, issued -> key = issued);
         until("the tenant exists", () -> key != null && world.history.directory().newestPendingHead() == null);
         settle();
