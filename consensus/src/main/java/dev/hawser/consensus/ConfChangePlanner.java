@@ -61,18 +61,18 @@ final class ConfChangePlanner {
         return replica.shard != Shards.DIRECTORY || membership.version() >= replica.log.activeConfiguration().index();
     }
 
-    /** Every new node must be fit, and so must a majority of the set that it joins. */
+    /** Every new node must be fit and have nothing left to copy, and a majority of the set that it joins be level. */
     private boolean incomingAreFit() {
-        int fit = 0;
+        int level = 0;
         for (int node : current.incoming()) {
             Progress progress = progressByNode.apply(node);
-            if (progress == null || progress.isFit()) {
-                fit++;
-            } else if (!current.voters().contains(node)) {
+            if (progress == null || (progress.isFit() && progress.isLevel())) {
+                level++;
+            } else if (!current.voters().contains(node) && !(progress.isFit() && progress.isStreaming())) {
                 return false;
             }
         }
-        return fit > current.incoming().size() / 2;
+        return level > current.incoming().size() / 2;
     }
 
     private Configuration configuration(int generation, List<Integer> voters, int target, List<Integer> incoming,

@@ -77,8 +77,11 @@ final class ConfChangeSchedule {
     }
 
     private boolean startsUnhurriedCopy(Configuration next) {
-        return next.members().size() > log.configuration().members().size()
-                && replica.quorum().isEveryone(host.peers()::healthy);
+        return next.members().size() > log.configuration().members().size() && !isShortOfCopies(replica);
+    }
+
+    static boolean isShortOfCopies(Replica replica) {
+        return !replica.quorum().isEveryone(replica.host.peers()::healthy);
     }
 
     void reportSettled() {

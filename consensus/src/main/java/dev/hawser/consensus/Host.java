@@ -70,12 +70,11 @@ public interface Host {
     @Nullable
     Position storedPosition(int shard, long index);
 
-    /**
-     * Reads sealed batches for a node that is behind, when its link has room. It gets none if the read failed.
-     *
-     * @param pastTerm read on until an entry of a later term than this, even past the usual size
-     */
-    void loadRuns(int shard, int node, long from, long pastTerm, Consumer<Slice> then);
+    /** Calls {@link Backlog#send} once, when its turn has come. */
+    void catchUp(Backlog backlog);
+
+    /** A backlog that is waiting may have become more urgent, or less. */
+    void reconsider(Backlog backlog);
 
     /** Takes a place among the elections that this node runs at once, if one is free. */
     boolean mayStand(boolean preferred);
@@ -86,6 +85,6 @@ public interface Host {
      */
     boolean mayStartBackgroundChange();
 
-    /** The same for copying a healthy shard to new members, which costs far more, and so is rarer the busier the node. */
+    /** The same for copying a healthy shard to new members, which costs far more, and so waits for the time to do it in. */
     boolean mayStartCopy();
 }

@@ -138,7 +138,8 @@ final class Leader implements Role {
         changing = configuration.target() != configuration.generation();
         progresses = Arrays.stream(replica.members().others)
                 .mapToObj(
-                        node -> Objects.requireNonNullElseGet(progress(node), () -> new Progress(replica, proof, node)))
+                        node -> Objects.requireNonNullElseGet(progress(node),
+                                () -> new Progress(replica, this, proof, node)))
                 .toArray(Progress[]::new);
     }
 

@@ -2,8 +2,11 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -14,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * A leader's stream of entries to one member: straight from the flush while the member keeps up, and from the store
  * when it does not. What it believes of the member only steers sending; commits come from the {@link AckTracker}.
  */
-final class Progress {
+final class Progress implements Backlog {
     /** A member this close to the end will not hold up a commit for long. */
     private static final int NEAR_ENTRIES = 256;
 
     final int node;
     private final Replica replica;
-    private final Role owner;
+    private final Leader owner;
     private final Host host;
     private final RaftLog log;
     private final ElectionCertificate proof;
@@ -36,12 +39,16 @@ final class Progress {
     private long rewoundTo = -1;
     private long rewoundAt;
     private long activeAt;
+    /** One entry at a time is timed from its sending to its ack. */
+    private long timedIndex;
+    private long timedAt;
+    private boolean lastAckWasLate;
 
-    Progress(Replica replica, ElectionCertificate proof, int node) {
+    Progress(Replica replica, Leader owner, ElectionCertificate proof, int node) {
         this.replica = replica;
         this.proof = proof;
         this.node = node;
-        owner = replica.role();
+        this.owner = owner;
         host = replica.host;
         log = replica.log;
         boot = host.peers().boot(node);
@@ -60,6 +67,10 @@ final class Progress {
         }
         if (matched == sent) {
             activeAt = host.now();
+        }
+        if (matched >= timedIndex) {
+            timedIndex = index;
+            timedAt = host.now();
         }
         sent = index;
         return true;
@@ -84,6 +95,9 @@ final class Progress {
 
     private void match(long index) {
         if (index > matched) {
+            if (matched < timedIndex && index >= timedIndex) {
+                lastAckWasLate = ackIsOverdue();
+            }
             matched = index;
             divergedTerm = 0;
             activeAt = host.now();
@@ -119,23 +133,83 @@ final class Progress {
             return;
         }
         loading = true;
-        long after = sent;
-        host.loadRuns(replica.shard, node, after + 1, divergedTerm, slice -> {
-            List<SealedBatch> batches = slice.parts();
-            loading = false;
-            activeAt = host.now();
-            // A node that has left must not get the entry that says so. If the leader then lost it, that node would
-            // have the longest log and no seat, so it would neither vote nor stand.
-            if (!owner.equals(replica.role()) || batches.isEmpty() || log.configuration().member(node) == null) {
-                return;
+        host.catchUp(this);
+    }
+
+    @Override
+    public int shard() {
+        return replica.shard;
+    }
+
+    @Override
+    public int node() {
+        return node;
+    }
+
+    /**
+     * A node that has left must not get the entry that says so. If the leader then lost it, that node would have the
+     * longest log and no seat, so it would neither vote nor stand.
+     */
+    @Override
+    public boolean isWanted() {
+        return owner.equals(replica.role()) && equals(owner.progress(node));
+    }
+
+    @Override
+    public Urgency urgency() {
+        Configuration configuration = log.configuration();
+        boolean justDropped = incarnation != null && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
+                && sent + NEAR_ENTRIES >= log.lastIndex();
+        if (replica.shard == Shards.DIRECTORY || justDropped || (configuration.isVoter(node) && isNeededToCommit())) {
+            return Urgency.BLOCKING;
+        }
+        return configuration.isVoter(node) || ConfChangeSchedule.isShortOfCopies(replica)
+                ? Urgency.REDUNDANCY
+                : Urgency.MOVE;
+    }
+
+    /** Whether the members that are ahead of this one make no majority. */
+    private boolean isNeededToCommit() {
+        Peers peers = host.peers();
+        return !replica.quorum().confirms(member -> {
+            Progress other = owner.progress(member);
+            if (other == null) {
+                return replica.incarnation();
             }
-            if (sent == after) {
-                host.send(node, new Message.Append(replica.shard, replica.term(), batches));
-                sent = batches.getLast().last().index();
-                divergedTerm = batches.getLast().last().term() > divergedTerm ? 0 : divergedTerm;
-            }
-            load();
-        });
+            boolean ahead = other.sent > sent || (other.sent == sent && member < node);
+            return ahead && peers.healthy(member) && !peers.diskFull(member) ? other.incarnation : null;
+        }, peers);
+    }
+
+    @Override
+    public long from() {
+        return sent + 1;
+    }
+
+    @Override
+    public long last() {
+        return log.lastIndex();
+    }
+
+    @Override
+    public long pastTerm() {
+        return divergedTerm;
+    }
+
+    @Override
+    public void send(long from, Slice slice) {
+        List<SealedBatch> batches = slice.parts();
+        loading = false;
+        activeAt = host.now();
+        if (!isWanted() || batches.isEmpty()) {
+            return;
+        }
+        if (from == from()) {
+            host.send(node, new Message.Append(replica.shard, replica.term(), batches));
+            sent = batches.getLast().last().index();
+            divergedTerm = batches.getLast().last().term() > divergedTerm ? 0 : divergedTerm;
+        }
+        load();
     }
 
     private void prove() {
@@ -163,6 +237,9 @@ final class Progress {
             sent = log.lastIndex();
             probe();
         }
+        if (loading) {
+            host.reconsider(this);
+        }
         load();
         boolean settled = matched == log.lastIndex() && incarnation != null
                 && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED;
@@ -188,6 +265,15 @@ final class Progress {
     /** Whether the member gets entries as they are sealed, and waits for none from the store. */
     boolean isStreaming() {
         return sent == log.lastIndex() && !loading;
+    }
+
+    /** Whether a commit that counted on this member would be prompt: it takes the live stream, and acks in good time. */
+    boolean isLevel() {
+        return isStreaming() && (matched == sent || !(lastAckWasLate || (matched < timedIndex && ackIsOverdue())));
+    }
+
+    private boolean ackIsOverdue() {
+        return host.now() - timedAt > host.timing().retry() / 2;
     }
 
     /** Holds the newest configuration, and nearly all that is committed. */

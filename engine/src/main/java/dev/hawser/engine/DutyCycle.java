@@ -67,7 +67,8 @@ final class DutyCycle {
             long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - lingerUntil), 0, timeouts.failure());
             tickAt = loop.now() + timeouts.tick(ticker.tick(late) || failureDetector.anyOverdue());
         }
-        boolean waitingForRoom = catchUp.pump(failureDetector, linger.load() < 0.5);
+        boolean waitingForRoom = catchUp.pump(failureDetector);
+        loop.budget.spend(loop.now());
         loop.runDeferred();
         long gather = linger.lingerNanos();
         // A node that has not spoken since its last turn is late already.
@@ -83,7 +84,8 @@ final class DutyCycle {
             speakBy = loop.now() + gather * 3 / 4;
             return betweenFlushes();
         }
-        long next = gather > 0 || more ? lingerUntil : waitingForRoom ? loop.now() + WAIT_FOR_ROOM_NANOS : tickAt;
+        long rest = Math.min(waitingForRoom ? WAIT_FOR_ROOM_NANOS : tickAt - loop.now(), loop.budget.nanosUntilDue());
+        long next = gather > 0 || more ? lingerUntil : loop.now() + rest;
         return Math.max(0, next - loop.platform.nanos());
     }
 

@@ -19,6 +19,7 @@ import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.replicas.CatchUp;
+import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.Repairs;
 import dev.hawser.engine.replicas.ReplicaHost;
@@ -106,7 +107,7 @@ public final class Engine {
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         endorser = new Endorser(loop, flusher, directoryWriter);
-        inbound = new Inbound(shards, proofs, catchUp, sync, directoryWriter);
+        inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher), sync, directoryWriter);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
@@ -128,6 +129,7 @@ public final class Engine {
         boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > timeouts.queueing();
         int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
         failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, leaders, shards.led(), shards.timers);
+        loop.budget.observe(loop.platform.machineLoad(), queueing, loop.now());
         shards.waits.tick();
         shards.host.blocks().tick();
         boolean due = shards.timers.tick();

@@ -5,6 +5,7 @@ import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.CatchUp;
+import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.BadSignatureLimiter;
 import dev.hawser.peer.gate.Gate;
@@ -28,14 +29,17 @@ final class Inbound {
     private final BadSignatureLimiter limiter;
     private final ShardSet shards;
     private final CatchUp catchUp;
+    private final Credits credits;
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
 
-    Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, DirectorySync sync, DirectoryWriter directoryWriter) {
+    Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
+            DirectoryWriter directoryWriter) {
         this.shards = shards;
         this.catchUp = catchUp;
+        this.credits = credits;
         this.sync = sync;
         this.directoryWriter = directoryWriter;
         loop = shards.loop;
@@ -53,13 +57,15 @@ final class Inbound {
 
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
+        long began = loop.platform.nanos();
         List<Verified> passed = gate.admit(from, frame);
+        long arrivedAt = loop.platform.nanos();
         for (int at = 0; at < passed.size(); at += MESSAGES_PER_TASK) {
             List<Verified> some = List.copyOf(passed.subList(at, Math.min(passed.size(), at + MESSAGES_PER_TASK)));
             long bytes = Math.max((long) encodedBytes * some.size() / passed.size(), entryWeight(some));
-            long arrivedAt = loop.platform.nanos();
+            long gateNanos = (arrivedAt - began) * Math.min(bytes, encodedBytes) / encodedBytes;
             waitingBytes.addAndGet(bytes);
-            loop.post(() -> take(some, bytes, arrivedAt));
+            loop.post(() -> take(some, bytes, arrivedAt, gateNanos));
         }
         if (!passed.isEmpty() && loop.settings.syncBeforeSend()) {
             loop.platform.wake();
@@ -77,11 +83,18 @@ final class Inbound {
         return longest;
     }
 
-    private void take(List<Verified> messages, long bytes, long arrivedAt) {
+    private void take(List<Verified> messages, long bytes, long arrivedAt, long gateNanos) {
         longestWaitNanos = Math.max(longestWaitNanos, loop.platform.nanos() - arrivedAt);
         waitingBytes.addAndGet(-bytes);
         for (int i = 0; i < messages.size(); i++) {
-            dispatch(messages.get(i));
+            Verified verified = messages.get(i);
+            int history = verified.message() instanceof Message.ForShard message ? message.entryWeight() : 0;
+            long began = history == 0 ? 0 : loop.platform.nanos();
+            dispatch(verified);
+            if (history > 0) {
+                credits.took(verified.from().node(), gateNanos * history / bytes + loop.platform.nanos() - began,
+                        history);
+            }
         }
     }
 
@@ -119,6 +132,8 @@ final class Inbound {
             case Message.Deltas deltas -> {
                 return sync.accept(deltas.deltas());
             }
+            case Message.SliceEnd end -> credits.onSliceEnd(from, end);
+            case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());
             case Message.Pull pull -> sync.onPull(from, pull.after());
             case Message.Report report -> directoryWriter.onReport(from, report);
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());

@@ -17,7 +17,9 @@ public final class Counters {
         /** Entries written to this node's log, as leader or follower. */
         ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, ELECTIONS_WON, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS,
         /** Peers' frames dropped unread. */
-        FRAMES_RATIONED
+        FRAMES_RATIONED,
+        /** Charged to the {@link Budget}. */
+        BACKGROUND_NANOS
     }
 
     private final Map<Kind, LongAdder> counts = new EnumMap<>(Kind.class);

@@ -105,7 +105,7 @@ public final class Flusher {
 
     private static int weight(Message message) {
         return switch (message) {
-            case Message.Ack _,Message.Probe _,Message.BlockAck _ -> 80;
+            case Message.Ack _,Message.Probe _,Message.BlockAck _,Message.SliceEnd _,Message.Credit _ -> 80;
             case Message.Entries entries -> entries.entryWeight();
             case Message.Append append -> append.entryWeight();
             case Message.RepairResponse _,Message.Deltas _ -> FRAME_BYTES;

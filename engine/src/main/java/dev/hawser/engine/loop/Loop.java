@@ -3,6 +3,7 @@ package dev.hawser.engine.loop;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.Store;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ public final class Loop {
     public final Directory directory;
     public final Store store;
     public final Counters counters = new Counters();
+    public final Budget budget;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
@@ -41,6 +43,7 @@ public final class Loop {
         this.directory = directory;
         this.store = store;
         now = platform.nanos();
+        budget = new Budget(settings, counters, now);
     }
 
     public int self() {
@@ -88,6 +91,26 @@ public final class Loop {
                 });
             }
         });
+    }
+
+    /** The same for a slice of background work, which waits for its turn in the budget. */
+    public <T extends @Nullable Object> void offload(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+        budget.await(urgency, () -> startSlice(urgency, work, then));
+    }
+
+    /** Offloads a slice whose turn has come, and returns a guess at its cost, which it corrects once that is known. */
+    public <T extends @Nullable Object> long startSlice(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+        record Timed<T extends @Nullable Object>(T result, long nanos) {}
+        long guess = Budget.SLICE_NANOS / 4;
+        this.<Timed<T>>offload(() -> {
+            long began = platform.nanos();
+            T result = work.get();
+            return new Timed<T>(result, platform.nanos() - began);
+        }, timed -> {
+            budget.charge(urgency, timed.nanos - guess);
+            then.accept(timed.result);
+        });
+        return guess;
     }
 
     /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */

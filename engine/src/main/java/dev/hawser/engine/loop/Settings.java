@@ -16,9 +16,10 @@ import java.util.concurrent.TimeUnit;
  * @param syncBeforeSend whether a flush syncs first and then seals and sends, so that one frame carries both entries
  *     and acks. Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
  * @param leaderRate the 2 KB entries a second that this node can lead with time to spare; 0 asks that all members lead
+ * @param cores this node's share of the machine
  */
 public record Settings(int node, long failureMillis, long silenceMillis, long repairGraceMillis, long queueBytes,
-        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate) {
+        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate, double cores) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
@@ -34,13 +35,14 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
             long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
             return new Settings(node, failureMillis, failureMillis * 2 / 3, repairGraceMillis, queueBytes, tailBytes,
-                    1200, busyRate, false, 0);
+                    1200, busyRate, false, 0, cores);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
         // Its heartbeats share that core with all its other work, so its peers get the whole timeout too.
         return new Settings(node, failureMillis, failureMillis, repairGraceMillis,
-                Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true, 0);
+                Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true, 0,
+                cores);
     }
 
     /**
@@ -50,7 +52,7 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
      */
     public Settings withLeaderRate(long rate) {
         return new Settings(node, failureMillis, silenceMillis, repairGraceMillis, queueBytes, tailBytes,
-                maxLingerMicros, busyRate, syncBeforeSend, rate);
+                maxLingerMicros, busyRate, syncBeforeSend, rate, cores);
     }
 
     public long heartbeatMillis() {

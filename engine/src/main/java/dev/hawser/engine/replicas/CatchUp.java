@@ -1,56 +1,83 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Slice;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Urgency;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /**
- * Sends stored batches to members that are behind, and only as fast as each of them works.
- * Old batches each cost the receiver a signature, so a link full of them would hold up live entries for seconds. A probe
- * therefore follows each read's batches, and only its echo lets another read start.
+ * Decides which stored entries go to the members that are behind, and when. They go in slices, and each slice needs
+ * time in this node's budget and a credit from the receiver's ({@link Credits}). The few that are in flight leave room
+ * on the link for live entries. Each urgency has its own lane to a peer, so a move holds up nothing else.
  *
- * <p>Shards that are behind together go through the log together, oldest entries first. The batches of one flush are then
- * read while they are in the cache, and arrive while the receiver remembers their shared signature.
+ * <p>Shards that are behind together go through the log together, oldest entries first, so that the entries of one
+ * flush are read while they are in the cache.
  */
 public final class CatchUp {
-    private static final int LOADS_PER_TASK = 16;
-    private static final int BUSY_TASKS_PER_PEER = 4;
-    /** With no appends to delay, a longer queue keeps the receiver's threads fed. */
-    private static final int IDLE_TASKS_PER_PEER = 8;
+    private static final int SHARDS_PER_SLICE = 16;
+    private static final int BUSY_WINDOW = 4;
+    /** With no callers to delay, a longer queue keeps the receiver's threads fed. */
+    private static final int QUIET_WINDOW = 8;
+    /** So often, a slice serves the newest entries instead: shards then finish one by one, however fast they all grow. */
+    private static final int NEWEST_EVERY = 4;
+    private static final int ECHOED_SLICE_BYTES = 256 << 10;
+    /** What a shard's read counts as at least. */
+    private static final int LEAST_READ_BYTES = 2048;
 
-    /** The sealed batches that all of a lane's shards read in one round. */
-    private static final int ROUND_RUNS = 8192;
-    /** So often, a read serves the newest entries instead: a shard that is nearly level must not wait for a copy. */
-    private static final int NEWEST_EVERY = 8;
+    /** {@code after} is the time of the entry before, if this goes on from another slice, and otherwise 0. */
+    private record Waiting(Backlog backlog, Lane lane, long after, long number) {}
 
-    /** {@code after} is the time of the entry before, if this goes on from another load, and otherwise 0. */
-    record Load(int shard, long from, long pastTerm, Consumer<Slice> then, long after, long number) {}
+    /** A backlog as it was when its read began. */
+    private record Read(Waiting waiting, int shard, long from, long last, long pastTerm) {}
+
+    private record Route(Urgency urgency, int node) {}
 
     private static final class Lane {
-        final TreeSet<Load> loads = new TreeSet<>(
-                Comparator.comparingLong(Load::after).thenComparingLong(Load::number));
-        /** When each unanswered probe was sent, by its id. */
-        final Map<Long, Long> probes = new HashMap<>();
-        int tasks;
+        final Urgency urgency;
+        final int node;
+        final TreeSet<Waiting> queue = new TreeSet<>(
+                Comparator.comparingLong(Waiting::after).thenComparingLong(Waiting::number));
+        /** Slices are numbered on from a random start, so that no other probe's echo passes for a credit. */
+        long lastId;
+        /** A credit covers all earlier slices too, so a lost one costs nothing. */
+        long creditedId;
+        long activeAt;
+        int sliceBytes = Credits.LEAST_SLICE_BYTES;
+        int reading;
+        boolean awaitsBudget;
         long started;
+
+        Lane(Route route, long random) {
+            urgency = route.urgency;
+            node = route.node;
+            lastId = Message.Probe.idFrom(random >>> 1);
+            creditedId = lastId;
+        }
+
+        long inFlight() {
+            return reading + lastId - creditedId;
+        }
     }
 
     private final Loop loop;
     private final Flusher flusher;
     private final CatchUpReader reader;
-    private final Map<Integer, Lane> lanes = new TreeMap<>();
-    private long loadCount;
-    /** While a batch is being delivered, the time of its last entry. */
+    private final Map<Route, Lane> lanes = new TreeMap<>(
+            Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
+    private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();
+    private long queued;
+    /** While a slice is being delivered, the time of its last entry. */
     private long deliveredThrough;
 
     public CatchUp(Loop loop, Flusher flusher, Repairs repairs) {
@@ -59,64 +86,152 @@ public final class CatchUp {
         reader = new CatchUpReader(loop, repairs);
     }
 
-    void load(int shard, int node, long from, long pastTerm, Consumer<Slice> then) {
-        lanes.computeIfAbsent(node, _ -> new Lane()).loads
-                .add(new Load(shard, from, pastTerm, then, deliveredThrough, loadCount++));
+    void add(Backlog backlog) {
+        enqueue(backlog, deliveredThrough);
     }
 
-    /** Starts what the links have room for, and returns whether anything still waits for room. */
-    public boolean pump(FailureDetector failureDetector, boolean idle) {
-        int mostTasks = idle ? IDLE_TASKS_PER_PEER : BUSY_TASKS_PER_PEER;
-        boolean waiting = false;
-        for (Map.Entry<Integer, Lane> entry : lanes.entrySet()) {
-            Lane lane = entry.getValue();
-            while (!lane.loads.isEmpty() && !failureDetector.reachable(entry.getKey())) {
-                lane.loads.removeFirst().then.accept(Slice.NONE);
-            }
-            if (!lane.probes.isEmpty()) {
-                lane.probes.values().removeIf(sentAt -> loop.now() - sentAt > loop.timeouts.retry());
-            }
-            while (!lane.loads.isEmpty() && lane.tasks + lane.probes.size() < mostTasks
-                    && loop.platform.hasRoom(entry.getKey())) {
-                start(entry.getKey(), lane);
-            }
-            waiting |= !lane.loads.isEmpty() && lane.tasks + lane.probes.size() == 0;
+    /** Moves a waiting backlog to the lane that it now belongs in. */
+    void reconsider(Backlog backlog) {
+        Waiting was = waiting.get(backlog);
+        if (was != null && was.lane.urgency != backlog.urgency()) {
+            enqueue(take(was).backlog, was.after);
         }
-        return waiting;
     }
 
-    /** Any ack with an echo may be the answer to one of these probes. */
+    private void enqueue(Backlog backlog, long after) {
+        Lane lane = lanes.computeIfAbsent(new Route(backlog.urgency(), backlog.node()),
+                route -> new Lane(route, loop.platform.random().nextLong()));
+        Waiting added = new Waiting(backlog, lane, after, queued++);
+        lane.queue.add(added);
+        waiting.put(backlog, added);
+    }
+
+    private Waiting take(Waiting next) {
+        next.lane.queue.remove(next);
+        waiting.remove(next.backlog);
+        return next;
+    }
+
+    /** Whether any shard is being copied with this urgency. */
+    boolean isCopying(Urgency urgency) {
+        return lanes.values().stream()
+                .anyMatch(lane -> lane.urgency == urgency && (lane.reading > 0 || !lane.queue.isEmpty()));
+    }
+
+    /** Asks the budget for what the links have room for, and returns whether anything still waits for room. */
+    public boolean pump(FailureDetector failureDetector) {
+        boolean waitingForRoom = false;
+        for (Lane lane : lanes.values()) {
+            while (!lane.queue.isEmpty() && !failureDetector.reachable(lane.node)) {
+                take(lane.queue.getFirst()).backlog.send(0, Slice.NONE);
+            }
+            request(lane);
+            waitingForRoom |= !lane.queue.isEmpty() && !lane.awaitsBudget && lane.inFlight() == 0;
+        }
+        return waitingForRoom;
+    }
+
+    private void request(Lane lane) {
+        if (!lane.awaitsBudget && !lane.queue.isEmpty() && hasCredit(lane) && loop.platform.hasRoom(lane.node)) {
+            lane.awaitsBudget = true;
+            loop.budget.await(lane.urgency, () -> {
+                lane.awaitsBudget = false;
+                long guess = start(lane);
+                request(lane);
+                return guess;
+            });
+        }
+    }
+
+    /** After a long silence one more slice may go, in case all the others were lost. */
+    private boolean hasCredit(Lane lane) {
+        long silence = lane.urgency == Urgency.BLOCKING ? loop.timeouts.retry() : loop.timeouts.request();
+        return lane.inFlight() < (loop.budget.isUnlimited() ? QUIET_WINDOW : BUSY_WINDOW)
+                || (lane.reading == 0 && loop.now() - lane.activeAt > silence);
+    }
+
+    /** The echo of a probe stands in for a credit while the cluster's level allows none. */
     public void onEcho(int from, long echo) {
-        Lane lane = lanes.get(from);
-        if (lane != null) {
-            lane.probes.remove(echo);
+        onCredit(from, echo, ECHOED_SLICE_BYTES);
+    }
+
+    public void onCredit(int from, long id, int sliceBytes) {
+        for (Lane lane : lanes.values()) {
+            if (lane.node == from && id > lane.creditedId && id <= lane.lastId) {
+                lane.creditedId = id;
+                lane.activeAt = loop.now();
+                lane.sliceBytes = Math.clamp(sliceBytes, Credits.LEAST_SLICE_BYTES, Credits.MOST_SLICE_BYTES);
+            }
         }
     }
 
-    private void start(int node, Lane lane) {
+    /** Starts the read of one slice, and returns a guess at its cost. */
+    private long start(Lane lane) {
         boolean newest = ++lane.started % NEWEST_EVERY == 0;
-        int mostRuns = Math.clamp(ROUND_RUNS / lane.loads.size(), CatchUpReader.MOST_RUNS / LOADS_PER_TASK,
-                CatchUpReader.MOST_RUNS);
-        List<Load> loads = new ArrayList<>();
-        while (loads.size() < LOADS_PER_TASK && !lane.loads.isEmpty()) {
-            loads.add(newest ? lane.loads.removeLast() : lane.loads.removeFirst());
-        }
-        lane.tasks++;
-        loop.offload(() -> reader.read(loads, mostRuns * CatchUpReader.LEAST_RUN_BYTES), batches -> {
-            lane.tasks--;
-            lane.loads.addAll(loads.subList(batches.size(), loads.size()));
-            for (int i = 0; i < batches.size(); i++) {
-                deliver(loads.get(i), batches.get(i));
+        List<Read> reads = new ArrayList<>();
+        while (reads.size() < SHARDS_PER_SLICE && !lane.queue.isEmpty()) {
+            Waiting next = take(newest ? lane.queue.getLast() : lane.queue.getFirst());
+            Backlog backlog = next.backlog;
+            if (backlog.isWanted()) {
+                reads.add(new Read(next, backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm()));
+            } else {
+                backlog.send(0, Slice.NONE);
             }
-            long id = Message.Probe.idFrom(loop.platform.random().nextLong());
-            lane.probes.put(id, loop.now());
-            flusher.send(node, new Message.Probe(loads.getFirst().shard, id));
+        }
+        if (reads.isEmpty()) {
+            return 0;
+        }
+        int bytes = sliceBytes(lane);
+        lane.reading++;
+        return loop.startSlice(lane.urgency, () -> read(reads, bytes), slices -> {
+            lane.reading--;
+            reads.subList(slices.size(), reads.size())
+                    .forEach(unread -> enqueue(unread.waiting.backlog, unread.waiting.after));
+            for (int i = 0; i < slices.size(); i++) {
+                deliver(reads.get(i), slices.get(i), lane);
+            }
+            end(lane, reads.getFirst().shard);
         });
     }
 
-    private void deliver(Load load, Slice slice) {
-        deliveredThrough = slice.timeMillis() == 0 ? load.after : slice.timeMillis();
-        load.then.accept(slice);
+    /** A link has room for about a quarter of a queue, and a busy node's window takes half of that. */
+    private int sliceBytes(Lane lane) {
+        return loop.budget.isUnlimited()
+                ? lane.sliceBytes
+                : (int) Math.min(lane.sliceBytes, loop.settings.queueBytes() / (8 * BUSY_WINDOW));
+    }
+
+    /** Off the loop: a slice for each of the first few reads, until they add up to {@code bytes}. */
+    private List<Slice> read(List<Read> reads, int bytes) {
+        List<Slice> slices = new ArrayList<>();
+        for (long left = bytes; slices.size() < reads.size() && left > 0;) {
+            Read read = reads.get(slices.size());
+            slices.add(reader.read(read.shard, read.from, read.pastTerm, (int) left));
+            left -= Math.max(slices.getLast().bytes(), LEAST_READ_BYTES);
+        }
+        return slices;
+    }
+
+    private void deliver(Read read, Slice slice, Lane lane) {
+        Backlog backlog = read.waiting.backlog;
+        deliveredThrough = slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis();
+        backlog.send(read.from, slice);
+        loop.budget.charge(lane.urgency, Credits.unseenNanos(slice.bytes()));
+        Waiting again = waiting.get(backlog);
+        if (again != null && backlog.from() > read.last) {
+            // A busy shard grows during every read, so reads alone would never bring its member back to the live stream.
+            // What was appended meanwhile is still in memory.
+            take(again).backlog.send(backlog.from(),
+                    reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
+        }
         deliveredThrough = 0;
+    }
+
+    private void end(Lane lane, int shard) {
+        long id = ++lane.lastId;
+        lane.activeAt = loop.now();
+        flusher.send(lane.node, loop.directory.level() >= Build.SECOND_LEVEL
+                ? new Message.SliceEnd(id, lane.urgency)
+                : new Message.Probe(shard, id));
     }
 }

@@ -8,14 +8,12 @@ import dev.hawser.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, so it never runs on the loop. */
+/** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, unless they were only just appended. */
 final class CatchUpReader {
-    private static final int BATCH_BYTES = 256 << 10;
     /** Enough for a shard's whole window of uncommitted entries, and within a frame. */
     private static final int MAX_BATCH_BYTES = 12 << 20;
     /** What a sealed batch counts as at least, for its signature. */
-    static final int LEAST_RUN_BYTES = 2048;
-    static final int MOST_RUNS = BATCH_BYTES / LEAST_RUN_BYTES;
+    private static final int LEAST_RUN_BYTES = 2048;
 
     private final Loop loop;
     private final Repairs repairs;
@@ -23,17 +21,6 @@ final class CatchUpReader {
     CatchUpReader(Loop loop, Repairs repairs) {
         this.loop = loop;
         this.repairs = repairs;
-    }
-
-    /** A slice for each of the first few loads: as many as make one task worth its hand-off. */
-    List<Slice> read(List<CatchUp.Load> loads, int maxBytes) {
-        List<Slice> slices = new ArrayList<>();
-        for (long bytes = 0; slices.size() < loads.size() && bytes < BATCH_BYTES;) {
-            CatchUp.Load load = loads.get(slices.size());
-            slices.add(read(load.shard(), load.from(), load.pastTerm(), maxBytes));
-            bytes += Math.max(slices.getLast().bytes(), slices.getLast().parts().size() * (long) LEAST_RUN_BYTES);
-        }
-        return slices;
     }
 
     /**

@@ -1,10 +1,10 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Blocks;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
-import dev.hawser.consensus.Slice;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.engine.flow.CampaignWindow;
@@ -19,6 +19,7 @@ import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
@@ -42,8 +43,8 @@ public final class ReplicaHost implements Host, Peers {
      * ends no sooner, and has a higher peak: journal/few-leaders.md.
      */
     private static final long LAGGING_BACKGROUND_CHANGE_NANOS = BACKGROUND_CHANGE_NANOS / 8;
-    /** How many times rarer copies are while appends are late. They never stop, since a move may be the cure. */
-    private static final int YIELDING = 8;
+    /** About what a move costs its leader besides the copy: four configurations, a checkpoint and a hand-over. */
+    private static final long MOVE_NANOS = 8_000_000;
     private static final int BACKGROUND_CHANGES_AT_ONCE = 16;
 
     public final LeaderDemand leaderDemand;
@@ -60,13 +61,11 @@ public final class ReplicaHost implements Host, Peers {
     private final TailBudget tails;
     private final Blocks blocks;
     private long nextBackgroundChangeAt;
-    private long copiedAt;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
         this.linger = linger;
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
-        copiedAt = loop.now();
         concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
         this.flusher = flusher;
@@ -162,6 +161,7 @@ public final class ReplicaHost implements Host, Peers {
     public void append(Block block, int entry, BlockSeal seal) {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, 1);
         loop.counters.add(Counters.Kind.BYTES_STORED, block.end(entry) - block.start(entry));
+        loop.budget.countLiveEntry();
         leaderDemand.stored(block.end(entry) - block.start(entry));
         if (entry == 0 && seal.onRoot().node() != self()) {
             linger.tookBlock();
@@ -211,8 +211,13 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void loadRuns(int shard, int node, long from, long pastTerm, Consumer<Slice> then) {
-        catchUp.load(shard, node, from, pastTerm, then);
+    public void catchUp(Backlog backlog) {
+        catchUp.add(backlog);
+    }
+
+    @Override
+    public void reconsider(Backlog backlog) {
+        catchUp.reconsider(backlog);
     }
 
     @Override
@@ -233,13 +238,10 @@ public final class ReplicaHost implements Host, Peers {
 
     @Override
     public boolean mayStartCopy() {
-        long gap = (long) (Math.min(1, 2 * linger.load()) * timing.failure() / 3);
-        if (loop.now() - copiedAt < (concurrencyLimit.appendsAreLate() ? YIELDING * gap : gap)
-                || !mayStartBackgroundChange()) {
-            return false;
-        }
-        copiedAt = loop.now();
-        return true;
+        // While a shard is moving it has blocks and acks of its own, so a busy node moves few at a time.
+        return (loop.budget.isUnlimited()
+                || !(catchUp.isCopying(Urgency.REDUNDANCY) || catchUp.isCopying(Urgency.MOVE)))
+                && mayStartBackgroundChange() && loop.budget.tryCharge(Urgency.MOVE, MOVE_NANOS);
     }
 
     @Override

@@ -169,6 +169,8 @@ public final class Gate {
             case Message.BlockAck _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.Pull _ -> null;
+            // These only pace a copy.
+            case Message.SliceEnd _,Message.Credit _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };

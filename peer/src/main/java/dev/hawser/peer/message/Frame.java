@@ -7,6 +7,7 @@ import dev.hawser.peer.message.Message.BlockAck;
 import dev.hawser.peer.message.Message.CheckpointMessage;
 import dev.hawser.peer.message.Message.CosignRequest;
 import dev.hawser.peer.message.Message.Cosignature;
+import dev.hawser.peer.message.Message.Credit;
 import dev.hawser.peer.message.Message.Deltas;
 import dev.hawser.peer.message.Message.Entries;
 import dev.hawser.peer.message.Message.Probe;
@@ -15,10 +16,12 @@ import dev.hawser.peer.message.Message.RepairRequest;
 import dev.hawser.peer.message.Message.RepairResponse;
 import dev.hawser.peer.message.Message.Report;
 import dev.hawser.peer.message.Message.Resign;
+import dev.hawser.peer.message.Message.SliceEnd;
 import dev.hawser.peer.message.Message.VoteRequest;
 import dev.hawser.peer.message.Message.VoteResponse;
 import dev.hawser.peer.message.Message.Vouched;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
@@ -113,6 +116,8 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.block().write(out);
             }
             case BlockAck m -> m.root().write(out.u8(17)).bytes(m.excluded().toByteArray());
+            case SliceEnd m -> out.u8(24).number(m.id()).u8(m.urgency().ordinal());
+            case Credit m -> out.u8(25).number(m.id()).number(m.sliceBytes());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -150,6 +155,8 @@ public record Frame(Hash cluster, List<Message> messages) {
                 yield new Entries(entries.readBlock(in), seal, skipped);
             }
             case 17 -> new BlockAck(Hash.read(in), readEntrySet(in));
+            case 24 -> new SliceEnd(in.number(), in.choice(List.of(Urgency.values())));
+            case 25 -> new Credit(in.number(), in.smallNumber());
             default -> null;
         };
     }

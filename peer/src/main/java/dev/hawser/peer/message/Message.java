@@ -1,5 +1,6 @@
 package dev.hawser.peer.message;
 
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
@@ -122,6 +123,12 @@ public sealed interface Message {
             return batch.weight();
         }
     }
+
+    /** Follows a slice of stored entries, and asks for a {@link Credit}. From level 2. */
+    record SliceEnd(long id, Urgency urgency) implements Message {}
+
+    /** The sender has stored the slices through {@code id}, and has time for another of this size. From level 2. */
+    record Credit(long id, int sliceBytes) implements Message {}
 
     /** Asks for directory deltas after a version, and so also announces that the sender has reached it. */
     record Pull(long after) implements Message {}

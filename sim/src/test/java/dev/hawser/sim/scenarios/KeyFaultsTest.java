@@ -59,6 +59,7 @@ class KeyFaultsTest {
                         changes.add(new Change.Place(shard, 0,
                                 voters.stream().map(node -> node == leaving ? spare : node).toList()));
                     }
+                    Traffic traffic = Traffic.onBusyMachines(s, 50);
                     s.operator.rotateKeys(ids(s.e));
                     s.until("the key is in use", () -> s.e.signer().keyCertificate().rank() > 1);
                     s.operator.order(changes.toArray(Change[]::new));
@@ -67,6 +68,7 @@ class KeyFaultsTest {
                                     .allMatch(shard -> history.configuration(shard).member(s.e.node).keyFloor() > 1));
                     assertTrue(held.stream().anyMatch(shard -> history.configuration(shard).target() == 0),
                             "a copy still waits");
+                    traffic.stop();
                 });
     }
 

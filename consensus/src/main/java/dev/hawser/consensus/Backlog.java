@@ -1,0 +1,27 @@
+package dev.hawser.consensus;
+
+import dev.hawser.protocol.Urgency;
+
+/** The stored entries that a leader has yet to send to one member. Its answers change while it waits for its turn. */
+public interface Backlog {
+    int shard();
+
+    int node();
+
+    /** False once its leader has gone, or the member has left. */
+    boolean isWanted();
+
+    Urgency urgency();
+
+    /** The first entry to send. */
+    long from();
+
+    /** The last entry of the leader's log. */
+    long last();
+
+    /** A slice must reach an entry of a later term than this, even past its usual size. */
+    long pastTerm();
+
+    /** Ends the wait. The slice was read at {@code from}, and is empty if nothing could be. */
+    void send(long from, Slice slice);
+}
