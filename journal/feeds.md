@@ -51,3 +51,24 @@ within 50 s.
 Decoding an append of 2 KB and encoding its reply takes 8.9 µs of one core for JSON with 70 fields, and 6.1 µs for
 base64, without TLS or forwarding. At 4,500 appends a second through `bench`, p50 was 2.9 and 3.4 ms over HTTP and 2.7 ms
 through the Java client. Those runs were far below capacity, and do not show what it is.
+
+## "Nothing new" needs a proof
+
+With one follower's disk full, an event stream there gave 10 of 40 events and then said `idle`, as did 6 of 20 Java followers. A wait
+that ended empty was believed if the replica had a leader, and this one had. The simulator could not see it, because its check excused
+every request with a wait, and one script even asserted the empty page.
+
+| Option | |
+|---|---|
+| Refuse while the disk is full | Mends one cause. Lost entries or a stalled disk do the same. |
+| Compare with a commit index in heartbeats | One node's word, and 4,096 numbers in each heartbeat. |
+| Prove every page | Adds a round trip and a flush to each event's delivery. |
+| Prove at the start of each wait | The reader learns 5 s later of a proof that is then 5 s old. |
+| **Prove when a wait ends empty,** and share the proof for a second | Chosen. In the simulator 300 polls over 3 s need at most 4 rounds. Delivery of events is unchanged. |
+
+Two things were left over. A replica that lags but still commits never ends a wait empty, so a follower that has had no proof for 5 s
+sends one request with no wait, which is linearizable. And an event stream asks its own node first, so each page would have waited 2.4 s
+for a replica that was known to be stuck: after a failed proof, a replica proves first and waits only 100 ms, until a proof succeeds.
+
+A retried save of a position could have taken its event id from its arguments. Two readers of one name that save the same cursor would
+then both pass the fence, and stay in step for ever. So the id is random, and is kept only while the outcome is unknown.

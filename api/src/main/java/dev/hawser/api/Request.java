@@ -52,12 +52,16 @@ public sealed interface Request {
      *
      * @param tenant null for every tenant, which takes a credential for all of them
      * @param stream null for every stream
-     * @param waitMillis how long to wait for new events when there are none; with 0 the read is linearizable
+     * @param waitMillis how long to wait for new events when there are none. With 0 the read is linearizable, and so is
+     *     any that ends with no events and no more.
      * @param seen the last entry that the reader has seen. A log that does not hold it is another history: the request
      *     is refused.
      */
     record Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
             int waitMillis, Anchor seen) implements Request {
+        /** A wait that finds nothing proves that there was nothing until this long before its end. */
+        public static final int PROOF_AGE_MILLIS = 1000;
+
         /** For a reader that has only an index. */
         public Feed(String key, @Nullable String tenant, @Nullable String stream, int shard, long after, int limit,
                 int waitMillis) {

@@ -1,6 +1,8 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.cli.support.CliException;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Paces a loop that waits for something: it looks often at first, and less often the longer it takes. */
 final class Deadline {
@@ -16,6 +18,19 @@ final class Deadline {
 
     void sleepOut() throws InterruptedException {
         Thread.sleep(limit.minusNanos(System.nanoTime() - startedAt));
+    }
+
+    /** Looks at the cluster for a loop that waits, which an outage shorter than the wait must not end. */
+    <T> T outlast(Supplier<T> look) throws InterruptedException {
+        while (true) {
+            try {
+                return look.get();
+            } catch (CliException failure) {
+                if (!failure.isPassing() || !pause()) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     /** Sleeps a little and returns true, or returns false if the time is up. */

@@ -111,7 +111,7 @@ final class Rotation {
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
         Retirement retirement = null;
         while (true) {
-            ClusterStatus status = admin.status();
+            ClusterStatus status = deadline.outlast(admin::status);
             List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
             start(status, late);
             Topology topology = status.topology();

@@ -27,7 +27,7 @@ final class Waiting {
     void forMoves(Admin admin, long index, Collection<Integer> shards, Terminal terminal) throws InterruptedException {
         Deadline deadline = deadline();
         while (!noWait) {
-            DirectoryView view = admin.directory();
+            DirectoryView view = deadline.outlast(admin::directory);
             List<Integer> left = shards.stream()
                     .filter(shard -> view.version() < index || awaits(view.topology().placement(shard), index))
                     .toList();

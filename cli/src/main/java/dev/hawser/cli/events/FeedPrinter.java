@@ -3,22 +3,27 @@ package dev.hawser.cli.events;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.OutputPipe;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a feed for {@code read}: what is there now, or all that follows too. */
 final class FeedPrinter {
-    /** How often a position is saved, and trouble is looked for, while events flow. */
+    /** How often a quiet feed's position and trouble are looked at. */
     private static final Duration BEAT = Duration.ofSeconds(1);
     /** So many events go down a pipe one at a time, so that after {@code head} the position is exact. */
     private static final int SINGLE_EVENTS = 256;
@@ -37,8 +42,8 @@ final class FeedPrinter {
     private final @Nullable OutputPipe pipe;
     private int singlesLeft = SINGLE_EVENTS;
     private long left;
-    private @Nullable String unsaved;
-    private long savedAt = System.nanoTime();
+    /** Held from printing events until the position knows of them, so that a stop comes before or after both. */
+    private final ReentrantLock delivering = new ReentrantLock(true);
 
     FeedPrinter(Terminal terminal, Feeds feeds, FeedScope scope, EventPrinter printer, long limit,
             @Nullable PositionSaver position) throws IOException {
@@ -53,6 +58,10 @@ final class FeedPrinter {
 
     /** As JSON, all pages make one object, as HTTP would give it. */
     void printExisting(@Nullable String cursor) {
+        saving(() -> printPages(cursor));
+    }
+
+    private void printPages(@Nullable String cursor) {
         FeedBatch page = feeds.page(scope, cursor, pageSize());
         while (true) {
             left -= page.events().size();
@@ -61,17 +70,26 @@ final class FeedPrinter {
                     : null;
             List<StoredEvent> events = page.events();
             deliver(page, 0, events.size(), (first, end) -> printer.print(events.subList(first, end)));
-            printedThrough(page.cursor(), ahead == null);
+            if (position != null) {
+                position.delivered(page.cursor());
+            }
             if (ahead == null) {
                 break;
             }
             page = ahead.join();
+        }
+        if (position != null) {
+            position.finish();
         }
         printer.end("\"cursor\":\"" + page.cursor() + "\",\"more\":" + page.more());
     }
 
     /** As JSON, each event is a line that carries the cursor after it. Versions below {@code from} are left out. */
     void follow(@Nullable String cursor, long from) {
+        saving(() -> printBatches(cursor, from));
+    }
+
+    private void printBatches(@Nullable String cursor, long from) {
         try (Follower follower = feeds.follow(scope, cursor)) {
             for (boolean troubled = false; left > 0;) {
                 FeedBatch batch = follower.next(BEAT);
@@ -82,52 +100,94 @@ final class FeedPrinter {
                 deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
                         i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
                 left -= end - first;
-                printedThrough(end == 0 ? unsaved : batch.cursorAfter(end - 1), left == 0);
-                Reply.Failure trouble = follower.trouble();
+                String trouble = trouble(follower);
                 if (troubled != (trouble != null)) {
                     troubled = trouble != null;
-                    terminal.note(
-                            trouble == null ? "following again" : "retrying: " + Terminal.printable(trouble.message()));
+                    terminal.note(trouble == null ? "following again" : "retrying: " + Terminal.printable(trouble));
                 }
             }
+        }
+    }
+
+    private @Nullable String trouble(Follower follower) {
+        Reply.Failure reading = follower.trouble();
+        if (reading != null) {
+            Instant currentAt = follower.currentAt();
+            return reading.message()
+                    + (currentAt == null ? "" : "; last current at " + currentAt.truncatedTo(ChronoUnit.SECONDS));
+        }
+        Reply.Failure saving = position == null ? null : position.trouble();
+        return saving == null ? null : "the position is not saved yet: " + saving.message();
+    }
+
+    /** However the printing ends, short of a kill, what it has delivered is saved. */
+    private void saving(Runnable printing) {
+        PositionSaver saver = position;
+        if (saver == null) {
+            printing.run();
+            return;
+        }
+        terminal.onExit(() -> stop(saver));
+        try {
+            printing.run();
+        } catch (Terminal.OutputClosed readerLeft) {
+            saver.finish();
+            throw readerLeft;
+        } catch (RuntimeException failure) {
+            finishOrNote(saver);
+            throw failure;
+        }
+        saver.finish();
+    }
+
+    /** The lock is kept, so that nothing is printed after the last save. A reader that has stalled is not waited for. */
+    private void stop(PositionSaver saver) {
+        try {
+            var _ = delivering.tryLock(BEAT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        finishOrNote(saver);
+    }
+
+    private void finishOrNote(PositionSaver saver) {
+        try {
+            saver.finish();
+        } catch (CliException | HawserException failure) {
+            // Not through the terminal's lock, which a write to a stalled reader holds.
+            terminal.err().println("hawser: " + Terminal.printable(String.valueOf(failure.getMessage())));
         }
     }
 
     /**
-     * A pipe's reader may take many events in one read and use only the first. So events count as delivered when it has
-     * taken one that was alone in the pipe: it came back for that one, and so was done with the rest.
+     * A position moves only past events that have left this process. A pipe's reader may take many events in one read and
+     * use only the first. So there, events count as delivered when it has taken one that was alone in the pipe: it came
+     * back for that one, and so was done with the rest.
      */
     private void deliver(FeedBatch batch, int first, int end, Part part) {
-        if (pipe == null) {
+        if (position == null) {
             part.print(first, end);
             return;
         }
-        try {
-            for (int at = first; at < end;) {
-                int to = singlesLeft > 0 ? at + 1 : Math.max(at + 1, end - 1);
+        position.proceed();
+        for (int at = first; at < end;) {
+            int to = pipe == null ? end : singlesLeft > 0 ? at + 1 : Math.max(at + 1, end - 1);
+            delivering.lock();
+            try {
                 part.print(at, to);
                 printer.awaitWritten();
-                pipe.awaitTaken();
-                if (to == at + 1) {
-                    singlesLeft = Math.max(0, singlesLeft - 1);
-                    printedThrough(batch.cursorAfter(at), false);
+                if (pipe != null) {
+                    pipe.awaitTaken();
                 }
-                at = to;
+                if (pipe == null || to == at + 1) {
+                    singlesLeft = Math.max(0, singlesLeft - 1);
+                    position.delivered(batch.cursorAfter(to - 1));
+                }
+            } finally {
+                delivering.unlock();
             }
-        } catch (Terminal.OutputClosed | CompletionException failure) {
-            printedThrough(unsaved, true);
-            throw failure;
-        }
-    }
-
-    /** A position is saved only after the events before it have left this process. */
-    private void printedThrough(@Nullable String cursor, boolean last) {
-        unsaved = cursor;
-        if (position != null && cursor != null && (last || System.nanoTime() - savedAt > BEAT.toNanos())) {
-            printer.awaitWritten();
-            position.save(cursor);
-            unsaved = null;
-            savedAt = System.nanoTime();
+            position.proceed();
+            at = to;
         }
     }
 

@@ -6,37 +6,122 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.VersionConflictException;
 import dev.hawser.client.feed.Positions;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** The position that one {@code read} moves on, for as long as no other reader has. */
+/**
+ * The position that one {@code read} moves on, for as long as no other reader has. Saves go on beside the reading, so
+ * that an outage of the position's shard holds up no other.
+ */
 final class PositionSaver {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    private record Save(String cursor, CompletableFuture<Positions.Saved> result) {}
+
     private final Positions positions;
     private final String name;
-    private Positions.Saved saved;
+    private final @Nullable String start;
+    private long version;
+    /** The newest cursor that no save has taken up. */
+    private @Nullable String unsaved;
+    /** It is repeated until it succeeds, since only then is the position's version known. */
+    private @Nullable Save underWay;
+    private long begunAt = System.nanoTime();
+    private Reply.@Nullable Failure trouble;
+    private boolean finished;
 
     PositionSaver(Positions positions, String name) {
         this.positions = positions;
         this.name = name;
-        saved = positions.load(name);
+        Positions.Saved saved = positions.load(name);
+        start = saved.cursor();
+        version = saved.version();
     }
 
     @Nullable
     String cursor() {
-        return saved.cursor();
+        return start;
     }
 
-    void save(String cursor) {
+    /** The events before this cursor have left the process. */
+    synchronized void delivered(String cursor) {
+        unsaved = cursor;
+    }
+
+    /** Why the last save failed, if it did. */
+    synchronized Reply.@Nullable Failure trouble() {
+        return trouble;
+    }
+
+    /** Moves the saving on, and never waits. */
+    synchronized void proceed() {
+        if (underWay != null && underWay.result.isDone()) {
+            settle(underWay);
+        }
+        if (!finished && (underWay == null || trouble != null) && System.nanoTime() - begunAt > INTERVAL.toNanos()) {
+            begin();
+        }
+    }
+
+    /** Saves all that was delivered, or throws. Only the first call does anything. */
+    synchronized void finish() {
+        if (finished) {
+            return;
+        }
+        finished = true;
+        if (underWay != null) {
+            settle(underWay);
+        }
+        for (Save save = begin(); save != null; save = begin()) {
+            settle(save);
+            if (trouble != null) {
+                throw CliException.of(trouble.code(), "the position may be behind what was printed, so the next read"
+                        + " may print some events again: " + trouble.message());
+            }
+        }
+    }
+
+    private @Nullable Save begin() {
+        if (underWay != null && !underWay.result.isCompletedExceptionally()) {
+            return underWay;
+        }
+        String cursor = underWay == null ? unsaved : underWay.cursor;
+        if (cursor != null) {
+            unsaved = cursor.equals(unsaved) ? null : unsaved;
+            underWay = new Save(cursor, positions.saveAsync(name, cursor, version));
+            begunAt = System.nanoTime();
+        }
+        return underWay;
+    }
+
+    private void settle(Save save) {
         try {
-            saved = positions.save(name, cursor, saved.version());
-        } catch (VersionConflictException conflict) {
-            throw HawserException.of(new Reply.Failure(ErrorCode.VERSION_CONFLICT,
+            version = save.result.join().version();
+            underWay = null;
+            trouble = null;
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof HawserException refusal)) {
+                throw e;
+            }
+            if (!refusal.code().isPassing()) {
+                finished = true;
+                throw explain(refusal);
+            }
+            trouble = refusal.failure();
+        }
+    }
+
+    private static RuntimeException explain(HawserException refusal) {
+        if (refusal instanceof VersionConflictException conflict) {
+            return HawserException.of(new Reply.Failure(ErrorCode.VERSION_CONFLICT,
                     "another reader has saved this position since this one began, so this one stops and leaves it there",
                     0, conflict.currentVersion()));
-        } catch (HawserException refusal) {
-            throw refusal.code() != ErrorCode.FORBIDDEN
-                    ? refusal
-                    : CliException.of(ErrorCode.FORBIDDEN, "the position was not saved, because this credential may"
-                            + " only read; use one that may write, or keep the --cursor yourself");
         }
+        return refusal.code() != ErrorCode.FORBIDDEN
+                ? refusal
+                : CliException.of(ErrorCode.FORBIDDEN, "the position was not saved, because this credential may"
+                        + " only read; use one that may write, or keep the --cursor yourself");
     }
 }

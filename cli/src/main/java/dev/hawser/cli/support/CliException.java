@@ -1,6 +1,7 @@
 package dev.hawser.cli.support;
 
 import dev.hawser.api.ErrorCode;
+import java.util.Arrays;
 
 /** Ends a command with one line that names the cause and the fix, and with an exit code. */
 public final class CliException extends RuntimeException {
@@ -32,6 +33,11 @@ public final class CliException extends RuntimeException {
 
     public static CliException of(ErrorCode code, String message) {
         return new CliException(code == ErrorCode.OUTCOME_UNKNOWN ? UNKNOWN : FAILED, code.code(), message);
+    }
+
+    /** Whether the same attempt may succeed later. */
+    public boolean isPassing() {
+        return Arrays.stream(ErrorCode.values()).anyMatch(each -> each.isPassing() && each.code().equals(code));
     }
 
     public int exitCode() {

@@ -68,6 +68,13 @@ public final class Terminal {
         return ofProcess ? OutputPipe.ofProcess() : null;
     }
 
+    /** Runs the task when the process ends, as on Ctrl-C or SIGTERM, if the command is a process of its own. */
+    public void onExit(Runnable task) {
+        if (ofProcess) {
+            Runtime.getRuntime().addShutdownHook(new Thread(task));
+        }
+    }
+
     public PrintStream err() {
         return err;
     }

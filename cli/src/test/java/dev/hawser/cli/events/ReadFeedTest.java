@@ -162,15 +162,71 @@ class ReadFeedTest {
 
     private static String pipedInto(String... reader) throws IOException, InterruptedException {
         List<Process> pipeline = ProcessBuilder.startPipeline(List.of(
-                new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-                        System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED",
-                        Main.class.getName(), "read", "headed", "--raw", "--position", "p", "--timeout", "60",
-                        "--profile", scratch.cluster().adminProfile().toString())
+                process("read", "headed", "--raw", "--position", "p", "--timeout", "60")
                         .redirectError(ProcessBuilder.Redirect.DISCARD),
                 new ProcessBuilder(reader)));
         byte[] printed = pipeline.getLast().getInputStream().readAllBytes();
         pipeline.getFirst().waitFor();
         return new String(printed, StandardCharsets.UTF_8);
+    }
+
+    private static ProcessBuilder process(String... args) {
+        return new ProcessBuilder(Stream.of(
+                Stream.of(ProcessHandle.current().info().command().orElseThrow(), "-cp",
+                        System.getProperty("java.class.path"), "--enable-native-access=ALL-UNNAMED",
+                        Main.class.getName()),
+                Stream.of(args), Stream.of("--profile", scratch.cluster().adminProfile().toString()))
+                .flatMap(part -> part).toList());
+    }
+
+    @Test
+    void aCleanStopSavesWhatWasDelivered() throws Exception {
+        hawser(0, "tenant", "create", "stopped");
+        Process reader = process("read", "stopped", "--raw", "--follow", "--position", "p").start();
+        try {
+            for (int data = 1; data <= 3; data++) {
+                client.append("stopped", "s", List.of(event(data)));
+                assertEquals('0' + data, reader.getInputStream().read());
+            }
+            reader.toHandle().destroy();
+            reader.waitFor();
+        } finally {
+            reader.destroyForcibly();
+        }
+        assertEquals("", hawser(0, "read", "stopped", "--position", "p"));
+    }
+
+    @Test
+    void aFollowerWhoseSaveFallsInAnOutageGoesOn() throws Exception {
+        hawser(0, "tenant", "create", "outage");
+        client.append("outage", "s", List.of(event(1)));
+        ByteArrayOutputStream err = new ByteArrayOutputStream();
+        ByteArrayOutputStream out = new ByteArrayOutputStream() {
+            @Override
+            public void flush() throws IOException {
+                if (size() == 1 && scratch.cluster().isRunning(3)) {
+                    try {
+                        scratch.cluster().stop(List.of(2, 3));
+                    } catch (InterruptedException e) {
+                        throw new IOException(e);
+                    }
+                }
+            }
+        };
+        CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
+                () -> Main.run(InputStream.nullInputStream(), out, err, "read", "outage", "--raw", "--follow",
+                        "--limit",
+                        "2", "--position", "p", "--timeout", "5", "--profile",
+                        scratch.cluster().adminProfile().toString()),
+                task -> new Thread(task).start());
+        while (err.size() == 0) {
+            Thread.sleep(20);
+        }
+        scratch.cluster().up(_ -> {});
+        client.append("outage", "s", List.of(event(2)));
+        assertEquals(0, exitCode.join(), err.toString(StandardCharsets.UTF_8));
+        assertEquals("12", out.toString(StandardCharsets.UTF_8));
+        assertEquals("", hawser(0, "read", "outage", "--position", "p"));
     }
 
     @Test

@@ -12,8 +12,10 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ public final class Feeds {
     private final String key;
     private final String cluster;
     private final Scheduler scheduler;
+    private final Map<Positions.Name, Positions.Unsettled> unsettledSaves = new ConcurrentHashMap<>();
     /** The shards of the feed last read. They never change, and the routes that name them all are large. */
     private volatile @Nullable FeedShards latest;
 
@@ -129,7 +132,7 @@ public final class Feeds {
 
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
-        return new Positions(sender, key, tenant, scheduler);
+        return new Positions(sender, key, tenant, scheduler, unsettledSaves);
     }
 
     private Cursor parse(@Nullable String text, FeedScope scope, int width) {

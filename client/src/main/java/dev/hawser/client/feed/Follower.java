@@ -6,11 +6,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * a slow reader costs no more memory than a fast one. For one reader; {@link #close()} may come from any thread.
  */
 public final class Follower implements AutoCloseable {
-    private static final int POLL_MILLIS = 5000;
     private static final int RETRY_MILLIS = 250;
     private static final int FETCH_EVENTS = 500;
 
@@ -32,7 +31,10 @@ public final class Follower implements AutoCloseable {
     /** Slots waiting for room in the window. Every other slot has one request or one retry under way. */
     private final ArrayDeque<Integer> due = new ArrayDeque<>();
     private final List<Slice> held = new ArrayList<>();
-    private final Map<Integer, Reply.Failure> troubles = new TreeMap<>();
+    /** By slot. */
+    private final List<Progress> progress;
+    /** As it stood when events last began to be held. */
+    private @Nullable Instant deliveredCurrentAt;
     private int fetching;
     private CompletableFuture<Boolean> arrival = CompletableFuture.completedFuture(true);
     private Reply.@Nullable Failure refusal;
@@ -43,6 +45,7 @@ public final class Follower implements AutoCloseable {
         this.scheduler = scheduler;
         delivered = start;
         fetched = start.copy();
+        progress = shards.ids().stream().map(Progress::new).toList();
     }
 
     synchronized Follower start() {
@@ -69,15 +72,40 @@ public final class Follower implements AutoCloseable {
         return arrival(wait).thenApplyAsync(arrived -> take(), scheduler.callbacks());
     }
 
-    /** Why some shard is not being read just now, or null. The follower keeps trying, and the other shards go on. */
+    /**
+     * Why some shard is not being read just now, or null. A shard that stops answering shows here within 7 s. The
+     * follower keeps trying, and the other shards go on.
+     */
     public synchronized Reply.@Nullable Failure trouble() {
-        return troubles.isEmpty() ? null : troubles.values().iterator().next();
+        long now = System.nanoTime();
+        return progress.stream().map(shard -> shard.trouble(now)).filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
+    /**
+     * When this follower was last proven current, by this machine's clock: it has returned every event that was
+     * committed before then. Null until it first catches up. While all is well, it is at most about 10 s ago.
+     */
+    public synchronized @Nullable Instant currentAt() {
+        return held.isEmpty() && !closed ? fetchedCurrentAt() : deliveredCurrentAt;
+    }
+
+    private @Nullable Instant fetchedCurrentAt() {
+        Instant oldest = Instant.MAX;
+        for (Progress shard : progress) {
+            Instant at = shard.currentAt();
+            if (at == null) {
+                return null;
+            }
+            oldest = at.isBefore(oldest) ? at : oldest;
+        }
+        return oldest;
     }
 
     @Override
     public void close() {
         CompletableFuture<Boolean> waiting;
         synchronized (this) {
+            deliveredCurrentAt = currentAt();
             closed = true;
             held.clear();
             waiting = arrival;
@@ -115,7 +143,7 @@ public final class Follower implements AutoCloseable {
             due.add(slot);
             fetchDue();
         } else if (!stopped()) {
-            ask(slot, 0, POLL_MILLIS);
+            ask(slot, 0, Progress.POLL_MILLIS);
         }
     }
 
@@ -123,12 +151,12 @@ public final class Follower implements AutoCloseable {
         // A narrow feed has room for every shard to wait at once, however many pages another has fetched ahead.
         while (!stopped() && !due.isEmpty() && held.size() + (narrow() ? 0 : fetching) < FeedShards.WINDOW) {
             fetching++;
-            ask(due.remove(), FETCH_EVENTS, narrow() ? POLL_MILLIS : FeedShards.ANY_PREFIX);
+            ask(due.remove(), FETCH_EVENTS, narrow() ? Progress.POLL_MILLIS : FeedShards.ANY_PREFIX);
         }
     }
 
     private void ask(int slot, int limit, int waitMillis) {
-        CompletableFuture<Void> unused = shards.ask(fetched.place(slot), limit, waitMillis)
+        CompletableFuture<Void> unused = shards.ask(fetched.place(slot), limit, progress.get(slot).ask(waitMillis))
                 .thenAcceptAsync(reply -> receive(slot, limit > 0, reply), scheduler);
     }
 
@@ -142,7 +170,7 @@ public final class Follower implements AutoCloseable {
             if (reply instanceof Reply.Failure failure) {
                 failed(slot, failure);
             } else {
-                advance(Slice.of(fetched.place(slot), (Reply.FeedPage) reply));
+                advance(slot, (Reply.FeedPage) reply, wasFetch);
             }
             fetchDue();
             if (held.isEmpty() && refusal == null) {
@@ -153,15 +181,16 @@ public final class Follower implements AutoCloseable {
         waiting.complete(true);
     }
 
-    private void advance(Slice slice) {
-        int slot = slice.end().slot();
-        troubles.remove(slot);
+    private void advance(int slot, Reply.FeedPage page, boolean wasFetch) {
+        Slice slice = Slice.of(fetched.place(slot), page);
         fetched.moveTo(slice.end());
         if (!slice.events().isEmpty()) {
+            deliveredCurrentAt = currentAt();
             held.add(slice);
         } else if (held.isEmpty()) {
             delivered.moveTo(slice.end());
         }
+        progress.get(slot).answered(page, wasFetch);
         if (slice.more()) {
             due.add(slot);
         } else {
@@ -171,7 +200,7 @@ public final class Follower implements AutoCloseable {
 
     private void failed(int slot, Reply.Failure failure) {
         if (failure.code().isPassing()) {
-            troubles.put(slot, failure);
+            progress.get(slot).failed(failure);
             Future<?> unused = scheduler.schedule(() -> awaitEvents(slot), RETRY_MILLIS);
         } else {
             refusal = failure;

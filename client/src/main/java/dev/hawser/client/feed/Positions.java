@@ -10,6 +10,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,12 +32,19 @@ public final class Positions {
      */
     public record Saved(@Nullable String cursor, long version) {}
 
+    record Name(String tenant, String name) {}
+
+    /** A save that may or may not have been written. */
+    record Unsettled(String cursor, long expectedVersion, String eventId) {}
+
+    private final Map<Name, Unsettled> unsettled;
     private final Feeds.Sender sender;
     private final String key;
     private final String tenant;
     private final Scheduler scheduler;
 
-    Positions(Feeds.Sender sender, String key, String tenant, Scheduler scheduler) {
+    Positions(Feeds.Sender sender, String key, String tenant, Scheduler scheduler, Map<Name, Unsettled> unsettled) {
+        this.unsettled = unsettled;
         this.scheduler = scheduler;
         this.sender = sender;
         this.key = key;
@@ -64,7 +72,7 @@ public final class Positions {
 
     /**
      * Saves only if nobody else has since {@code expectedVersion}, which fences a second reader of the same name. This
-     * form can also rewind the position.
+     * form can also rewind the position. After an unknown outcome, repeat the call through the same {@link Feeds}.
      */
     public Saved save(String name, String cursor, long expectedVersion) {
         scheduler.requireMayBlock();
@@ -81,10 +89,22 @@ public final class Positions {
             throw HawserException
                     .of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "this is not a cursor that a feed returned"));
         }
-        Event event = Event.binary(UUID.randomUUID().toString(), Limits.POSITION_TYPE,
-                cursor.getBytes(StandardCharsets.US_ASCII));
+        // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
+        Name position = new Name(tenant, name);
+        Unsettled last = unsettled.get(position);
+        boolean isRetry = last != null && last.cursor.equals(cursor) && last.expectedVersion == expectedVersion
+                && unsettled.remove(position, last);
+        Event event = Event.binary(last != null && isRetry ? last.eventId : UUID.randomUUID().toString(),
+                Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII));
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
-                .thenApply(reply -> new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version()));
+                .thenApply(reply -> {
+                    if (reply instanceof Reply.Failure failure && expectedVersion != Request.Append.ANY_VERSION
+                            && (failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                                    || (isRetry && failure.code().isPassing()))) {
+                        unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));
+                    }
+                    return new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version());
+                });
     }
 
     private static String stream(String name) {

@@ -46,6 +46,7 @@ public final class HostedShard implements Observer {
     public final Listener listener;
     /** The commit at which this replica started. */
     public final long firstCommit;
+    public final Currency currency = new Currency();
     private final ShardSet set;
     private final Loop loop;
     /** Null while there are none, which spares most commits a cache miss. */
@@ -134,8 +135,15 @@ public final class HostedShard implements Observer {
 
     /** Waits until this replica has committed everything that was committed anywhere before now. */
     public void awaitQuorumRead(long deadline, Runnable woken, Runnable expired) {
-        Waits.Wait wait = set.waits.until(deadline, woken, expired);
-        replica.afterQuorumRead(() -> loop.later(wait::wake));
+        long askedAt = loop.now();
+        Waits.Wait wait = set.waits.until(deadline, woken, () -> {
+            currency.failed(askedAt);
+            expired.run();
+        });
+        replica.afterQuorumRead(() -> {
+            currency.proved(askedAt);
+            loop.later(wait::wake);
+        });
     }
 
     @Override
@@ -197,6 +205,10 @@ public final class HostedShard implements Observer {
             return set.misrouted(id);
         }
         String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
+        if (trouble.isEmpty() && currency.isInDoubt()) {
+            return Reply.Failure.of(ErrorCode.BEHIND, "node " + loop.self() + " cannot show that its replica of "
+                    + ReplicaDiagnosis.name(id) + " is current: it has fallen behind, or a majority is slow");
+        }
         return new Reply.Failure(ErrorCode.UNAVAILABLE,
                 trouble.isEmpty() ? ReplicaDiagnosis.name(id) + " did not hear from a majority in time" : trouble,
                 otherLeader(), 0);

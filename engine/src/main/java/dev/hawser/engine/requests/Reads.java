@@ -11,17 +11,20 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.NotInMemoryException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica may answer a read: it has committed the token's entry, or has been proved fresh. */
 final class Reads {
     private static final long MAX_FEED_WAIT_NANOS = 60_000_000_000L;
+    private static final long PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(Request.Feed.PROOF_AGE_MILLIS);
     /** Even a read of one event may take a megabyte, so a payer with more reads than this waits for its turn. */
     private static final int FEW_READS = 32;
 
+    /** @param currentAt the page may say that nothing is new only if nothing was, anywhere, at this time */
     private record FeedRead(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant,
-            long deadline) {}
+            long deadline, long currentAt) {}
 
     private final ShardSet set;
     private final Loop loop;
@@ -40,12 +43,12 @@ final class Reads {
         Runnable serve = () -> offload(shard, pending,
                 () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
         if (own == null) {
-            afterQuorumRead(shard, pending, serve);
+            loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), serve));
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
             Pages.serve(shard, set, pending, () -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
-            whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
-                    () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry"));
+            loop.post(() -> whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
+                    () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry")));
         }
     }
 
@@ -93,20 +96,25 @@ final class Reads {
     /** From any thread. */
     void feed(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant) {
         long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
-        FeedRead read = new FeedRead(shard, pending, feed, tenant, loop.platform.nanos() + wait);
-        Runnable begin = () -> scan(read, feed.after());
-        Runnable beginFresh = () -> afterQuorumRead(shard, pending, begin);
-        if (wait == 0) {
-            beginFresh.run();
-        } else {
-            // Only a majority can tell a replica that lags the reader from a log that is shorter than the one it read.
-            whenCommitted(shard, pending, feed.seen().index(), Math.min(wait, loop.settings.failureNanos()), begin,
-                    beginFresh);
-        }
+        long now = loop.platform.nanos();
+        FeedRead read = new FeedRead(shard, pending, feed, tenant, now + wait,
+                now + Math.max(0, wait - PROOF_AGE_NANOS));
+        Runnable begin = () -> scan(read, feed.after(), false);
+        loop.post(() -> {
+            if (wait == 0) {
+                prove(read, () -> scan(read, feed.after(), true));
+            } else if (shard.currency.isInDoubt()) {
+                prove(read, begin);
+            } else {
+                // Only a majority can tell a replica that lags the reader from a log shorter than the one it read.
+                whenCommitted(shard, pending, feed.seen().index(), Math.min(wait, loop.settings.failureNanos()), begin,
+                        () -> prove(read, begin));
+            }
+        });
     }
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
-    private void scan(FeedRead read, long after) {
+    private void scan(FeedRead read, long after, boolean proven) {
         inTurn(read.shard, read.pending, () -> {
             if (!pages.holds(read.shard, read.feed.seen())) {
                 return Pages.OTHER_HISTORY;
@@ -115,45 +123,64 @@ final class Reads {
             if (!(reply instanceof Reply.FeedPage page)) {
                 return reply;
             }
-            boolean timeIsUp = read.deadline - loop.platform.nanos() <= 0 && page.through() > after;
-            if (!page.events().isEmpty() || page.more() || read.feed.waitMillis() == 0 || timeIsUp) {
+            if (!page.events().isEmpty() || page.more() || proven) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);
                 return page;
             }
-            awaitMore(read, page);
+            loop.post(() -> awaitMore(read, page));
             return null;
         });
     }
 
     private void awaitMore(FeedRead read, Reply.FeedPage empty) {
-        HostedShard shard = read.shard;
-        // A replica that has lost its leader would look like a quiet shard for ever.
-        whenCommitted(shard, read.pending, empty.through() + 1, read.deadline - loop.platform.nanos(),
-                () -> scan(read, empty.through()),
-                () -> read.pending.answer(shard.isAnswering() && shard.replica.isLed() ? empty : shard.refusal()));
+        long left = read.deadline - loop.now();
+        if (left <= 0) {
+            endWait(read, empty);
+        } else {
+            whenCommitted(read.shard, read.pending, empty.through() + 1, left,
+                    () -> scan(read, empty.through(), false), () -> endWait(read, empty));
+        }
     }
 
-    private void afterQuorumRead(HostedShard shard, Pending pending, Runnable serve) {
-        loop.post(() -> {
-            if (shard.isAnswering() && shard.replica.reachesMajority()) {
-                shard.awaitQuorumRead(loop.now() + loop.timeouts.request(), serve,
-                        () -> pending.answer(shard.refusal()));
+    /** One proof serves all the waits that end soon after it, so idle readers cost little however many they are. */
+    private void endWait(FeedRead read, Reply.FeedPage empty) {
+        HostedShard shard = read.shard;
+        Runnable answer = () -> {
+            if (shard.committed() > empty.through()) {
+                scan(read, empty.through(), true);
             } else {
-                pending.answer(shard.refusal());
+                Pages.serve(shard, set, read.pending, () -> empty);
             }
-        });
+        };
+        if (shard.isAnswering() && shard.currency.isProvenAt(read.currentAt)) {
+            answer.run();
+        } else {
+            prove(read, answer);
+        }
+    }
+
+    /** A replica that has just failed to prove itself will most likely fail again, so its readers soon go elsewhere. */
+    private void prove(FeedRead read, Runnable then) {
+        afterQuorumRead(read.shard, read.pending,
+                read.shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request(), then);
+    }
+
+    private void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve) {
+        if (shard.isAnswering() && shard.replica.reachesMajority()) {
+            shard.awaitQuorumRead(loop.now() + patience, serve, () -> pending.answer(shard.refusal()));
+        } else {
+            pending.answer(shard.refusal());
+        }
     }
 
     private void whenCommitted(HostedShard shard, Pending pending, long index, long patience, Runnable serve,
             Runnable expired) {
-        loop.post(() -> {
-            if (!shard.isAnswering()) {
-                pending.answer(shard.refusal());
-            } else if (shard.committed() >= index) {
-                serve.run();
-            } else {
-                shard.awaitCommit(index, loop.now() + patience, serve, expired);
-            }
-        });
+        if (!shard.isAnswering()) {
+            pending.answer(shard.refusal());
+        } else if (shard.committed() >= index) {
+            serve.run();
+        } else {
+            shard.awaitCommit(index, loop.now() + patience, serve, expired);
+        }
     }
 }

@@ -91,10 +91,16 @@ final class EventStream implements Response.Chunks {
 
     private List<ByteBuffer> messages(FeedBatch batch) {
         lease.handedOver();
-        List<StoredEvent> events = batch.events();
-        if (events.isEmpty()) {
-            return text(follower.trouble() == null ? ": idle\n\n" : ": retrying a shard\n\n");
+        List<ByteBuffer> remark = follower.trouble() == null ? List.of() : text(": retrying a shard\n\n");
+        if (batch.events().isEmpty()) {
+            return remark.isEmpty() ? text(": idle\n\n") : remark;
         }
+        // The other shards' events must not hide one that has stopped.
+        return remark.isEmpty() ? events(batch) : Stream.concat(remark.stream(), events(batch).stream()).toList();
+    }
+
+    private List<ByteBuffer> events(FeedBatch batch) {
+        List<StoredEvent> events = batch.events();
         if (inPages) {
             return message("id: " + batch.cursor(), FeedEndpoints.page(batch, EventJson.Breaks.DATA_LINES));
         }

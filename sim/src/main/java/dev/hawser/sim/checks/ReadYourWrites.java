@@ -87,7 +87,8 @@ final class ReadYourWrites extends Check {
                 () -> call + " gives a cursor that is bound to no history");
         require(page.through() >= feed.after() && page.through() <= Math.max(log.size(), feed.after()),
                 () -> call + " goes through " + page.through());
-        require(feed.waitMillis() > 0 || page.more() || page.through() >= call.committedBefore(feed.shard()),
+        boolean isPrefix = page.more() || (feed.waitMillis() > 0 && !page.events().isEmpty());
+        require(isPrefix || page.through() >= call.committedBefore(feed.shard()),
                 () -> call + " ends at " + page.through() + ", before the commit");
         List<StoredEvent> expected = new ArrayList<>();
         for (long index = feed.after() + 1; index <= page.through(); index++) {

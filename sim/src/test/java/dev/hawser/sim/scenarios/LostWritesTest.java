@@ -58,8 +58,8 @@ class LostWritesTest {
             s.deliver(leader, s.c, new Message.CheckpointMessage(0, checkpoint.join()));
             assertRefused(s.ask(s.c, s.newRead(x.token())), ErrorCode.BEHIND);
             assertEquals(version, s.read(s.c, old).head());
-            Reply feed = s.ask(s.c, new Request.Feed(s.key, Stage.TENANT, null, 0, matched, 10, 200));
-            assertEquals(List.of(), assertInstanceOf(Reply.FeedPage.class, feed).events());
+            assertRefused(s.ask(s.c, new Request.Feed(s.key, Stage.TENANT, null, 0, matched, 10, 200)),
+                    ErrorCode.BEHIND);
             assertEquals(matched, s.committed(s.c));
 
             entries.remove();

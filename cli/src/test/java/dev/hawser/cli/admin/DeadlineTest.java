@@ -1,0 +1,32 @@
+package dev.hawser.cli.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.cli.support.CliException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class DeadlineTest {
+    @Test
+    void aWaitOutlastsAnOutageButNotItsLimitOrARefusal() throws InterruptedException {
+        Deadline minute = new Deadline(Duration.ofMinutes(1));
+        assertEquals(3, minute.outlast(failingTwice(ErrorCode.UNAVAILABLE)));
+        assertThrows(CliException.class, () -> minute.outlast(failingTwice(ErrorCode.UNAUTHENTICATED)));
+        assertThrows(CliException.class,
+                () -> new Deadline(Duration.ZERO).outlast(failingTwice(ErrorCode.UNAVAILABLE)));
+    }
+
+    private static Supplier<Integer> failingTwice(ErrorCode code) {
+        AtomicInteger looks = new AtomicInteger();
+        return () -> {
+            if (looks.incrementAndGet() < 3) {
+                throw CliException.of(code, "no");
+            }
+            return looks.get();
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package dev.hawser.client.feed;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.OutcomeUnknownException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a reader is told while the cluster does not answer. */
+@Timeout(60)
+class FeedOutageTest {
+    private static final FeedScope ACME = FeedScope.ofTenant("acme");
+    private static final Duration WAIT = Duration.ofMillis(20);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void aFollowerIsCurrentOnceItHasReturnedAllThatWasCommitted(int width) throws InterruptedException {
+        FakeShards shards = new FakeShards(width);
+        shards.append("acme", "a", 3);
+        Instant began = Instant.now();
+        try (Follower follower = shards.feeds("c").follow(ACME, null)) {
+            while (shards.pagesServed.get() == 0) {
+                Thread.sleep(1);
+            }
+            assertNull(follower.currentAt(), "the events are fetched, but not yet returned");
+            int events = 0;
+            while (follower.currentAt() == null) {
+                events += follower.next(WAIT).events().size();
+            }
+            assertEquals(3, events);
+            assertFalse(follower.currentAt().isBefore(began));
+        }
+    }
+
+    @Test
+    void silenceIsTroubleBeforeAnyRequestFails() {
+        FakeShards shards = new FakeShards(1);
+        AtomicBoolean down = new AtomicBoolean();
+        Feeds feeds = over(request -> down.get() ? new CompletableFuture<>() : shards.send(request));
+        try (Follower follower = feeds.follow(ACME, null)) {
+            while (follower.currentAt() == null) {
+                assertEquals(List.of(), follower.next(WAIT).events());
+            }
+            down.set(true);
+            Instant wentDown = Instant.now();
+            while (follower.trouble() == null) {
+                assertEquals(List.of(), follower.next(WAIT).events());
+            }
+            assertEquals(ErrorCode.BEHIND, follower.trouble().code());
+            assertFalse(follower.currentAt().isAfter(wentDown));
+        }
+    }
+
+    @Test
+    void eventsFromAReplicaThatLagsAreNoProof() {
+        Progress progress = new Progress(0);
+        Reply.FeedPage events = new Reply.FeedPage(new FakeShards(1).append("acme", "a", 1), 1, false);
+        assertEquals(0, progress.ask(Progress.POLL_MILLIS));
+        progress.answered(events, true);
+        Instant proven = progress.currentAt();
+        assertTrue(progress.ask(Progress.POLL_MILLIS) > 0);
+        progress.answered(events, true);
+        assertEquals(proven, progress.currentAt());
+    }
+
+    @Test
+    void onlyARetriedSaveRepeatsItsEventId() {
+        List<String> ids = new ArrayList<>();
+        Feeds feeds = over(request -> {
+            ids.add(((Request.Append) request).events().get(0).id());
+            return CompletableFuture.completedFuture(ids.size() == 1
+                    ? Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer")
+                    : new Reply.Appended(1, "", 1));
+        });
+        assertThrows(OutcomeUnknownException.class, () -> feeds.positions("acme").save("p", "cursor", 0));
+        feeds.positions("acme").save("p", "cursor", 0);
+        feeds.positions("acme").save("p", "cursor", 0);
+        assertEquals(ids.get(0), ids.get(1));
+        assertFalse(ids.get(1).equals(ids.get(2)), "a second reader with the same cursor must still be fenced");
+    }
+
+    private static Feeds over(Feeds.Sender sender) {
+        return new Feeds(sender, "key", "c", ForkJoinPool.commonPool());
+    }
+}
