@@ -101,7 +101,7 @@ public final class TortureCommand extends VerdictCommand {
         recorder.add(new Line.Start(recorder.source(), recorder.now(), profile.cluster(), seed));
         try (Admin admin = Admin.connect(rig.cluster.adminProfile()); Caller caller = new Caller(profile, recorder)) {
             caller.aimAt(rig.members().stream().map(rig::advertised).toList());
-            try (Workload workload = new Workload(caller, admin, null)) {
+            try (Workload workload = new Workload(caller, admin)) {
                 workload.start(appendRate, random.split());
                 Nemesis nemesis = new Nemesis(new Nemesis.Stage(rig, admin, caller, workload, recorder), random,
                         terminal()::note);

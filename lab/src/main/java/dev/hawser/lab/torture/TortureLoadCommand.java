@@ -42,6 +42,9 @@ public final class TortureLoadCommand extends VerdictCommand {
     @Nullable
     String shared;
 
+    @Option(names = "--own-tenants", description = "Leave out the readers of all tenants, which beside another load would read all of its events twice.")
+    boolean ownTenants;
+
     @Override
     protected void run() throws IOException, InterruptedException, GeneralSecurityException {
         require(seconds >= 1 && rate >= 1 && recoverySeconds >= 1,
@@ -54,7 +57,7 @@ public final class TortureLoadCommand extends VerdictCommand {
                 Caller caller = new Caller(profile, recorder)) {
             recorder.add(new Line.Start(recorder.source(), recorder.now(), profile.cluster(), seed));
             caller.aimAt(admin.directory().topology().members().stream().map(NodeEntry::spec).toList());
-            try (Workload workload = new Workload(caller, admin, shared)) {
+            try (Workload workload = new Workload(caller, admin, shared, !ownTenants)) {
                 workload.start(rate, new SplittableRandom(seed));
                 terminal().note("The load is running, for " + seconds + " s.");
                 Thread.sleep(Duration.ofSeconds(seconds));

@@ -45,24 +45,36 @@ public final class Workload implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
 
-    /** With a {@code sharedName}, load processes that give the same name write to the same streams. */
-    public Workload(Caller caller, Admin admin, @Nullable String sharedName) throws InterruptedException {
+    public Workload(Caller caller, Admin admin) throws InterruptedException {
+        this(caller, admin, null, true);
+    }
+
+    /**
+     * @param sharedName load processes that give the same name write to the same streams
+     * @param readsAllTenants whether two readers take the feed of all tenants, and so every event of any other load
+     */
+    public Workload(Caller caller, Admin admin, @Nullable String sharedName, boolean readsAllTenants)
+            throws InterruptedException {
         this.caller = caller;
         String name = Objects.requireNonNullElse(sharedName, Integer.toString(caller.recorder.source(), 36));
         tenants = new Tenants(admin, "torture-" + name, sharedName != null, caller.recorder);
         jobs = new Jobs(caller);
         trespasser = new Trespasser(caller, tenants, admin);
         trespasser.revokeOne(admin);
-        Source all = Source.ofAllTenants(tenants, admin.createCredential(Access.READ, List.of(), "torture").key());
-        readers = List.of(new FeedReader(caller, Source.ofTenant(tenants.of(0)), true),
+        readers = new ArrayList<>(List.of(new FeedReader(caller, Source.ofTenant(tenants.of(0)), true),
                 new FeedReader(caller, Source.ofTenant(tenants.of(1)), false),
                 new FeedReader(caller, Source.ofTenant(tenants.of(2)), false),
                 new FeedReader(caller, Source.ofTenant(tenants.of(3)), true),
                 new FeedReader(caller, Source.ofStream(tenants.of(0).getFirst()), false),
-                new FeedReader(caller, Source.ofStream(tenants.of(1).getFirst()), true),
-                new FeedReader(caller, all, false), new FeedReader(caller, all, true));
+                new FeedReader(caller, Source.ofStream(tenants.of(1).getFirst()), true)));
+        FeedReader kept = readers.get(3);
+        if (readsAllTenants) {
+            Source all = Source.ofAllTenants(tenants, admin.createCredential(Access.READ, List.of(), "torture").key());
+            kept = new FeedReader(caller, all, true);
+            readers.addAll(List.of(new FeedReader(caller, all, false), kept));
+        }
         keepers = List.of(new PositionKeeper(caller, tenants.of(0).getFirst(), readers.getFirst()),
-                new PositionKeeper(caller, tenants.of(3).getFirst(), readers.getLast()));
+                new PositionKeeper(caller, tenants.of(3).getFirst(), kept));
         auditor = new Auditor(caller, tenants);
     }
 
