@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes."
           description: "Free some space, or replace the disk and start the node empty."
+      - alert: HawserLogDamaged
+        expr: hawser_log_damaged == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} is damaged, and has not been mended."
+          description: "It needs the shards' other members, and room for one more segment. Check the disk."
       - alert: HawserDiskFilling
         expr: hawser_disk_free_bytes / hawser_disk_size_bytes < 0.2 and predict_linear(hawser_disk_free_bytes[6h], 86400) < 0
         for: 30m

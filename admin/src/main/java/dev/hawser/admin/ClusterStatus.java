@@ -6,6 +6,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +82,11 @@ public final class ClusterStatus {
         return report != null && report.diskFull();
     }
 
+    /** The nodes that have damage in their logs. A restart could find them empty, so they do not count as copies. */
+    public List<Integer> damaged() {
+        return reports.values().stream().filter(NodeStatus::damaged).map(NodeStatus::node).toList();
+    }
+
     /** Whether most of the node's shard peers that answered have a working link to it. */
     boolean isHeardByPeers(int node) {
         List<NodeStatus> peers = topology().shardPeers(node).stream().map(reports::get).filter(Objects::nonNull)
@@ -124,10 +130,12 @@ public final class ClusterStatus {
         };
     }
 
-    /** The shards that count on one of these nodes, and would have no recovered majority without them all. */
+    /** The shards that count on one of these nodes, and would have no sound, recovered majority without them all. */
     public List<Integer> shardsNeeding(Set<Integer> nodes) {
+        Set<Integer> uncounted = new HashSet<>(nodes);
+        uncounted.addAll(damaged());
         return shards.stream().filter(shard -> shard.electorates().stream()
-                .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(nodes))
+                .anyMatch(voters -> !Collections.disjoint(voters, nodes)) && !shard.survivesWithout(uncounted))
                 .map(ShardStatus::id).toList();
     }
 

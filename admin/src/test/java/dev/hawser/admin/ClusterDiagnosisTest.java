@@ -33,6 +33,7 @@ class ClusterDiagnosisTest {
     private final Map<Integer, RecoveryStatus> recoveryStatuses = new HashMap<>();
     private final Set<Integer> down = new HashSet<>();
     private final Set<Integer> full = new HashSet<>();
+    private final Set<Integer> damaged = new HashSet<>();
     /** Running, and out of the reach of clients. */
     private final Set<Integer> blocked = new HashSet<>();
     private long term = 1;
@@ -63,7 +64,7 @@ class ClusterDiagnosisTest {
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
                     List.copyOf(down),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
-                    new NodeVersion("dev", 1, 1));
+                    new NodeVersion("dev", 1, 1), damaged.contains(node.id()));
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -117,6 +118,17 @@ class ClusterDiagnosisTest {
         assertTrue(status.shardsHonouringOldKeys(_ -> true).contains(0));
         status.shard(0).replicas().put(3, claim);
         assertFalse(status.shardsHonouringOldKeys(_ -> true).contains(0));
+    }
+
+    @Test
+    void aDamagedNodeIsAWarningAndDoesNotCountAsACopy() {
+        down.add(5);
+        assertEquals(List.of(), status().shardsNeeding(Set.of(3)));
+        damaged.add(4);
+        assertEquals("the directory and shards 0-7", Names.shards(status().shardsNeeding(Set.of(3))));
+        assertEquals(List.of(), status().shardsNeeding(Set.of(4)));
+        assertEquals("Mending a damaged log, and not counted as a copy until then: node 4.",
+                status().findings().getLast().what());
     }
 
     @Test

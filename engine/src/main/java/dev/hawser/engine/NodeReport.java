@@ -13,11 +13,13 @@ import java.util.List;
  * @param ready whether every replica here is recovered, or is still joining its shard
  * @param unreachable shard peers that this node and they do not both hear
  * @param diskTrouble empty if the disk is well
+ * @param damaged whether some of its log is damaged, and not yet mended
  * @param clientPortUnreachable whether most of those who probe this node's client port get no answer
  * @param alarms the most recent, oldest first
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
-        List<Integer> unreachable, String diskTrouble, boolean clientPortUnreachable, List<ReplicaReport> replicas,
+        List<Integer> unreachable, String diskTrouble, boolean damaged, boolean clientPortUnreachable,
+        List<ReplicaReport> replicas,
         List<Rejected> rejected,
         List<String> alarms, long electionsWon) {
     /**

@@ -29,7 +29,8 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
                 .map(each -> new Rejected(each.getKey().sender(), each.getKey().reason(), each.getValue())).toList();
         return new NodeReport(loop.self(), boot, keyRank, loop.directory.version(), ready,
                 directoryReporter.unreachable(),
-                loop.store.trouble(), failureDetector.clientAccess().isUnreachable(), replicas, rejected, loop.alarms(),
+                loop.store.trouble(), loop.store.hasDamage(), failureDetector.clientAccess().isUnreachable(), replicas,
+                rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON));
     }
 

@@ -2,7 +2,9 @@ package dev.hawser.node;
 
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.storage.Store;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 /**
  * Keeps one node running. All that a node holds in memory or in its index comes from its log, so after a damaged index or
  * an unexpected error it is started again, in this process. An {@link IOException} needs an operator, and ends it.
+ * After a {@link SyncFailedException} nothing else may start it either: the cache may hold what the disk does not.
  */
 public final class Supervisor implements AutoCloseable {
     private static final Duration SECOND_PAUSE = Duration.ofSeconds(1);
@@ -59,10 +62,14 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void restartAfter(Throwable cause) throws IOException, InterruptedException {
+        node.close();
+        Store store = node.engine().store();
+        if (store.health() == Store.Health.FAILED && !store.needsReopening()) {
+            throw new SyncFailedException(store.trouble());
+        }
         if (cause instanceof IOException needsAnOperator) {
             throw needsAnOperator;
         }
-        node.close();
         if (System.nanoTime() - startedAt > STEADY.toNanos()) {
             pause = Duration.ZERO;
         }

@@ -8,6 +8,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +71,23 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Call about once a second. It records idle shards' commits, looks at the free space, and paces the scrub. */
     void tick();
 
-    /** Takes the next damaged entry that the scrub has found, if any. Fetch its run for {@link #repair}. */
+    /** Takes a damaged entry, if there is one. Fetch its run for {@link #repair}; it is named again until then. */
     @Nullable
     DamagedException pollDamage();
+
+    /**
+     * Call about once a second. After damage it writes every hard state, commit and drop again. Returns what the
+     * operator has yet to be told.
+     */
+    List<String> mend(int shardCount);
+
+    /** Whether some of the log is known to be damaged, and has yet to be written again. A rebuild could lose it. */
+    boolean hasDamage();
+
+    /** The notes that are lost, in order. Fetch each for {@link #repairDirectoryRecord}. */
+    List<Integer> damagedDirectoryRecords();
+
+    void repairDirectoryRecord(int number, byte[] directoryRecord);
 
     /** The highest durable ticket. */
     long synced();

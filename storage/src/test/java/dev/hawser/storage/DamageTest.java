@@ -119,7 +119,8 @@ class DamageTest {
             node.losePowerAndStart();
             assertBlank();
             assertEquals(49, lastIndex());
-            node.tick(start);
+            assertTrue(FolderScan.of(node.disk.copy().mount()).damage().stream().allMatch(FolderScan.Damage::known));
+            node.tick(2 * start);
         }
         log.subList(49, 200).forEach(node.store::append);
         node.store.save(0, VOTED);
@@ -131,7 +132,7 @@ class DamageTest {
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertIntact();
-        assertTrue(FolderScan.of(node.disk.copy().mount()).damage().getFirst().known());
+        assertEquals(List.of(), FolderScan.of(node.disk.copy().mount()).damage());
 
         node.damage(batch(20));
         node.disk.delete(Manifest.FILE);

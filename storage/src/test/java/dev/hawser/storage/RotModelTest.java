@@ -55,7 +55,7 @@ class RotModelTest {
         return name;
     }
 
-    private static void startAndRefill(Workload work) throws IOException {
+    static void startAndRefill(Workload work) throws IOException {
         SteppedStore node = work.node;
         node.start();
         boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.hardState().blank());

@@ -14,6 +14,8 @@ import java.util.Queue;
 
 /** A store on a simulated disk, whose tasks run only when the test says so. */
 final class SteppedStore {
+    static final int SHARD_COUNT = 8;
+
     final SimulatedDisk disk;
     final Queue<Runnable> writer = new ArrayDeque<>();
     final Queue<Runnable> background = new ArrayDeque<>();
@@ -58,6 +60,7 @@ final class SteppedStore {
     void tick(int times) {
         for (int i = 0; i < times; i++) {
             store.tick();
+            store.mend(SHARD_COUNT);
             settle();
         }
     }

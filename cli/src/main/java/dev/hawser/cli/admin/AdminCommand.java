@@ -62,9 +62,11 @@ public abstract class AdminCommand extends HawserCommand {
     static String withoutMajority(ClusterStatus status, Set<Integer> nodes, List<Integer> needing) {
         Set<Integer> awaited = new TreeSet<>();
         needing.stream().map(status::shard).forEach(shard -> shard.electorates().stream().flatMap(List::stream)
-                .filter(node -> !nodes.contains(node) && !shard.isRecovered(node)).forEach(awaited::add));
+                .filter(node -> !nodes.contains(node) && !shard.isRecovered(node))
+                .forEach(awaited::add));
         return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no sure majority"
-                + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")");
+                + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")")
+                + (status.damaged().isEmpty() ? "" : " (damaged: " + Names.nodes(status.damaged()) + ")");
     }
 
     /** Says where an action is recorded that the audit list did not take. */

@@ -8,6 +8,8 @@ public final class CliException extends RuntimeException {
     public static final int FAILED = 1;
     public static final int USAGE = 2;
     public static final int UNKNOWN = 3;
+    /** The systemd unit does not restart a node that ends with this. */
+    public static final int DISK_FAILED = 4;
 
     private final int exitCode;
     private final String code;
@@ -20,6 +22,10 @@ public final class CliException extends RuntimeException {
 
     public static CliException failed(String message) {
         return new CliException(FAILED, "failed", message);
+    }
+
+    public static CliException diskFailed(String message) {
+        return new CliException(DISK_FAILED, "disk_failed", message);
     }
 
     public static CliException usage(String message) {

@@ -3,6 +3,7 @@ package dev.hawser.cli.support;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.VersionConflictException;
+import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -51,6 +52,7 @@ public final class Errors {
             case AccessDeniedException file -> CliException.failed("no permission to use " + file.getFile());
             case FileAlreadyExistsException file -> CliException.failed(file.getFile() + " already exists");
             case NotDirectoryException file -> CliException.failed(file.getFile() + " is not a folder");
+            case SyncFailedException sync -> CliException.diskFailed(String.valueOf(sync.getMessage()));
             case InterruptedException _ -> CliException.failed("interrupted");
             case NullPointerException _,IndexOutOfBoundsException _,ClassCastException _ -> bug(thrown);
             default -> thrown.getMessage() == null ? bug(thrown) : CliException.failed(thrown.getMessage());

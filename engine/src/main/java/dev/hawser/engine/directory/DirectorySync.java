@@ -31,6 +31,7 @@ public final class DirectorySync {
     private final Consumer<Set<Integer>> onAdvance;
     /** The note that holds each delta, by the delta's last index. */
     private final NavigableMap<Long, Integer> notes = new TreeMap<>();
+    private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
     private long pulledAt;
     private boolean pulling;
@@ -42,6 +43,7 @@ public final class DirectorySync {
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.onAdvance = onAdvance;
+        noteRepairs = new NoteRepairs(loop, flusher, failureDetector);
     }
 
     /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
@@ -50,6 +52,7 @@ public final class DirectorySync {
             Delta delta = read(note);
             if (delta != null && loop.directory.apply(delta).advanced()) {
                 notes.put(loop.directory.version(), note);
+                noteRepairs.stored(note, delta);
             }
         }
     }
@@ -64,6 +67,7 @@ public final class DirectorySync {
         if (deltas.size() == 1) {
             passOn(deltas.getFirst());
         }
+        noteRepairs.offer(deltas);
         long before = loop.directory.version();
         Set<Integer> changed = new HashSet<>();
         Rejection rejection = null;
@@ -74,6 +78,7 @@ public final class DirectorySync {
                 WireWriter out = new WireWriter();
                 deltas.get(i).write(out);
                 notes.put(loop.directory.version(), loop.store.directoryRecordCount());
+                noteRepairs.stored(loop.store.directoryRecordCount(), deltas.get(i));
                 loop.store.addDirectoryRecord(out.toBytes());
                 changed.addAll(applied.changedShards());
             }
@@ -122,6 +127,7 @@ public final class DirectorySync {
 
     /** A peer that claims a version which it cannot supply costs one wait, and then it is another's turn. */
     public void tick() {
+        noteRepairs.tick();
         if (pulling && loop.now() - pulledAt > loop.timeouts.retry()) {
             pulling = false;
         }

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces entries that are found damaged on this disk with a peer's copy, and supplies such copies to peers. */
 public final class Repairs {
-    private static final int MAX_WANTED = 1024;
     private static final int MAX_SERVING = 16;
+    /** What is found beyond this can be let go, since the store names each damaged entry until it is repaired. */
+    private static final int MAX_WANTED = 2 * MAX_SERVING;
 
     /** Long enough to have asked every other member. */
     private static final int OVERDUE_TURNS = Shards.MAX_MEMBERS + 1;
@@ -35,6 +36,7 @@ public final class Repairs {
     /** Each with the turn in which it was found. */
     private final Map<Place, Integer> wanted = new LinkedHashMap<>();
     private int serving;
+    private int checking;
     private int turn;
 
     public Repairs(Loop loop, ShardTable hosted, Flusher flusher) {
@@ -46,23 +48,40 @@ public final class Repairs {
     /** From any thread. */
     public void found(DamagedException damage) {
         loop.post(() -> {
-            Place place = new Place(damage.shard(), damage.index());
-            if (place.index > 0 && wanted.size() < MAX_WANTED && wanted.putIfAbsent(place, turn) == null) {
-                loop.alarm(damage.getMessage() + "; fetching it from another replica");
-                ask(place);
+            if (wanted.size() < MAX_WANTED) {
+                want(damage);
             }
         });
     }
 
-    public void eachSecond() {
-        for (DamagedException damage = loop.store.pollDamage(); damage != null; damage = loop.store.pollDamage()) {
-            found(damage);
+    private void want(DamagedException damage) {
+        Place place = new Place(damage.shard(), damage.index());
+        if (place.index > 0 && wanted.putIfAbsent(place, turn) == null) {
+            ask(place);
         }
-        wanted.keySet().removeIf(place -> loop.store.slot(place.shard, place.index) == null);
+    }
+
+    private void wantMore() {
+        for (DamagedException damage; wanted.size() < MAX_SERVING && (damage = loop.store.pollDamage()) != null;) {
+            want(damage);
+        }
+    }
+
+    public void eachSecond() {
+        loop.store.mend(loop.directory.shardCount()).forEach(loop::alarm);
         turn++;
-        wanted.keySet().stream().limit(MAX_SERVING).forEach(this::ask);
-        wanted.entrySet().stream().limit(MAX_SERVING).filter(each -> turn - each.getValue() > OVERDUE_TURNS)
-                .forEach(each -> giveUpOn(each.getKey()));
+        // The newest go first, since a peer serves only so many and the older ones may be waiting for them.
+        for (Place place : List.copyOf(wanted.keySet()).reversed()) {
+            if (loop.store.slot(place.shard, place.index) == null) {
+                wanted.remove(place);
+            } else if (turn - wanted.getOrDefault(place, turn) > OVERDUE_TURNS) {
+                wanted.remove(place);
+                giveUpOn(place);
+            } else {
+                ask(place);
+            }
+        }
+        wantMore();
     }
 
     /**
@@ -129,12 +148,12 @@ public final class Repairs {
     void onRepairResponse(int from, SealedBatch batch) {
         Predicate<Place> covered = place -> place.shard == batch.shard() && place.index >= batch.first().index()
                 && place.index <= batch.last().index();
-        if (wanted.keySet().stream().noneMatch(covered) || serving == MAX_SERVING) {
+        if (wanted.keySet().stream().noneMatch(covered) || checking == MAX_WANTED) {
             return;
         }
-        serving++;
+        checking++;
         loop.offload(() -> leaderOf(batch), leader -> {
-            serving--;
+            checking--;
             if (leader == 0) {
                 return;
             }
@@ -145,6 +164,7 @@ public final class Repairs {
                 loop.counters.rejections().count(from, Rejection.CONFLICT);
             } else if (wanted.keySet().removeIf(covered)) {
                 loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, batch.entries().size());
+                wantMore();
             }
         });
     }
@@ -167,7 +187,8 @@ public final class Repairs {
                     ? controlEntry.proof().ballot().candidate()
                     : 0;
         } catch (DamagedException damage) {
-            found(damage);
+            // Past the limit too, since all that is wanted may be waiting for this entry.
+            loop.post(() -> want(damage));
             return 0;
         }
     }

@@ -116,6 +116,7 @@ final class Metrics {
         gauge("certificate_expiry_timestamp_seconds", "When HTTPS clients stop accepting this node's certificate.",
                 (double) node.keys().expiry().getEpochSecond());
         gauge("disk_healthy", "0 if the disk is full or has failed.", report.diskTrouble().isEmpty() ? 1 : 0);
+        gauge("log_damaged", "1 while some of the log is damaged, and not yet mended.", report.damaged() ? 1 : 0);
         gauge("disk_backlog_bytes", "Bytes written and not yet durable.",
                 (double) node.engine().store().backlogBytes());
         File data = node.config().data().toFile();

@@ -105,7 +105,8 @@ public final class AdminOperations {
                 cpuNanos, report.electionsWon(), engine.store().health() == Store.Health.FULL, report.unreachable(),
                 byReason, bySender, alarms,
                 report.replicas().stream().map(AdminOperations::replicaStatus).toList(),
-                new NodeVersion(directory.build().version(), directory.build().newestLevel(), directory.level()));
+                new NodeVersion(directory.build().version(), directory.build().newestLevel(), directory.level()),
+                report.damaged());
     }
 
     private Reply consent(Id128 order, int level) {

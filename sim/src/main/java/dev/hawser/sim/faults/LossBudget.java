@@ -64,6 +64,7 @@ final class LossBudget {
 
     /** A machine is whole again once it is sure, on disk, of every shard that it has a part in. */
     void review(Machine machine) {
+        machine.reviewRot();
         Boot boot = machine.boot();
         Directory directory = world.history.directory();
         if (!machine.isIntact() && boot != null && boot.store().isIdle()

@@ -13,6 +13,7 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Network;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
+import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +126,8 @@ public final class Nemesis implements Watcher {
             case REPLAY -> dice.shuffled(network.recordings()).stream().limit(32).forEach(network::replay);
             case DIRECTORY_DELAY -> cureLater(
                     network.filter((_, to, message) -> to != machine.node || !(message instanceof Message.Deltas)));
-            case EMPTY_DISK, OLD_DISK, BIT_FLIP, TWIN -> loseDisk(fault, machine);
+            case REBUILD -> crash(List.of(machine), Machine::killAndDeleteManifest);
+            case EMPTY_DISK, OLD_DISK, BIT_FLIP, BAD_SECTOR, TWIN -> loseDisk(fault, machine);
             case FULL_DISK -> {
                 machine.disk.setCapacity(machine.disk.usedBytes() + dice.among(0, 2000, 20_000));
                 cureLater(() -> machine.disk.setCapacity(Long.MAX_VALUE));
@@ -184,12 +187,28 @@ public final class Nemesis implements Watcher {
                     crash(List.of(machine), each -> each.restore(backup));
                 }
                 case BIT_FLIP -> {
-                    machine.markRotten();
                     String file = machine.disk.flipRandomBit();
+                    machine.markRotten(String.valueOf(file));
                     world.trace(() -> "a bit flips in " + file);
                 }
+                case BAD_SECTOR -> harmSectors(machine);
                 default -> startTwin(machine);
             }
+        }
+    }
+
+    private void harmSectors(Machine machine) {
+        List<String> segments = machine.disk.names().stream()
+                .filter(name -> name.startsWith("log-") && machine.disk.usedBytes(name) > 0).toList();
+        if (!segments.isEmpty()) {
+            String file = dice.pick(segments);
+            int sectors = Math.ceilDiv(machine.disk.usedBytes(file), Disk.SECTOR_BYTES);
+            int first = dice.nextInt(sectors);
+            int end = Math.min(sectors, first + dice.among(1, 1, 8, sectors));
+            SimulatedDisk.Harm harm = dice.pick(List.of(SimulatedDisk.Harm.values()));
+            machine.markRotten(file);
+            IntStream.range(first, end).forEach(sector -> machine.disk.harm(file, sector, harm));
+            world.trace(() -> "sectors " + first + " to " + end + " of " + file + " become " + harm);
         }
     }
 

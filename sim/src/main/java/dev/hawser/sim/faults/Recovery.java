@@ -14,6 +14,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
@@ -25,6 +26,8 @@ import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.recovery.FolderScan;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +64,49 @@ public final class Recovery {
         range.shards().forEach(shard -> serve(tenant, range, key.getFirst(), shard));
         await(this::unsettled);
         await(this::unreadable);
+        world.machines().stream().filter(Machine::wasEverRotten).toList().forEach(this::rebuildOnceMended);
         world.tell(Watcher::finished);
+    }
+
+    /** Damage must go without being asked to, and for good: a rebuild of the index then finds nothing missing. */
+    private void rebuildOnceMended(Machine machine) {
+        if (world.history.directory().topology().node(machine.node).removed()) {
+            return;
+        }
+        await(() -> unmended(machine));
+        await(this::unsettled);
+        await(() -> Objects.requireNonNull(machine.boot()).store().isIdle()
+                ? null
+                : machine + " does not come to rest");
+        Boot before = Objects.requireNonNull(machine.boot());
+        long version = before.engine().directory().version();
+        List<Integer> shards = before.engine().directory().hostedShards(machine.node).stream().toList();
+        List<Position> ends = shards.stream().map(shard -> replica(before, shard).log().committed()).toList();
+        machine.disk.clearFaults();
+        machine.killAndDeleteManifest();
+        Boot after = machine.start();
+        if (after == null || after.engine().directory().version() < version || IntStream.range(0, shards.size())
+                .anyMatch(i -> !replica(after, shards.get(i)).log().last().isAtLeast(ends.get(i))
+                        || replica(after, shards.get(i)).incarnation().recoveryStatus() == RecoveryStatus.EMPTY)) {
+            throw new Violation("mended for good", machine + " has lost something in a rebuild");
+        }
+        await(this::unsettled);
+    }
+
+    private static Replica replica(Boot boot, int shard) {
+        return Objects.requireNonNull(boot.engine().replica(shard));
+    }
+
+    private static @Nullable String unmended(Machine machine) {
+        Boot boot = machine.boot();
+        try {
+            return boot != null && !boot.store().hasDamage()
+                    && FolderScan.of(machine.disk.copy().mount()).damage().isEmpty()
+                            ? null
+                            : machine + " has not mended its log";
+        } catch (IOException e) {
+            return machine + " cannot be scanned: " + e.getMessage();
+        }
     }
 
     private void serve(String tenant, ShardRange range, String key, int shard) {

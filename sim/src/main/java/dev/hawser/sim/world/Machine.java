@@ -2,9 +2,11 @@ package dev.hawser.sim.world;
 
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's disk and bundle, which outlast its processes. A twin is a second machine with the same node id. */
 public final class Machine {
+    /** Stands for damage whose end cannot be seen from the names of the files. */
+    private static final String ELSEWHERE = "";
+
     public final int node;
     public final SimulatedDisk disk;
     /** Machines that do not get what this one sends. */
@@ -32,6 +37,9 @@ public final class Machine {
     private int boots;
     private boolean stalled;
     private boolean rotten;
+    /** The damaged files, if they are known. Once all have been written again, the disk is no longer rotten. */
+    private final Set<String> rottenFiles = new HashSet<>();
+    private boolean everRotten;
     private boolean behind;
 
     Machine(World world, Signer signer, boolean twin) {
@@ -98,6 +106,7 @@ public final class Machine {
     public void wipe() {
         restore(new SimulatedDisk(0));
         rotten = false;
+        rottenFiles.clear();
     }
 
     public void restore(SimulatedDisk backup) {
@@ -115,7 +124,34 @@ public final class Machine {
 
     /** Records that the disk's bytes have been tampered with. The damage may come to light at any later time. */
     public void markRotten() {
+        markRotten(ELSEWHERE);
+    }
+
+    public void markRotten(String file) {
         rotten = true;
+        everRotten = true;
+        rottenFiles.add(file.startsWith("log-") ? file : ELSEWHERE);
+    }
+
+    /** From now on it is held to its promises again, once it has made up for what it may have lost at a start. */
+    public void reviewRot() {
+        if (rotten && boot != null && !boot.store().hasDamage() && Collections.disjoint(rottenFiles, disk.names())
+                && !rottenFiles.contains(ELSEWHERE)) {
+            world.trace(() -> this + " has mended its log");
+            rotten = false;
+            rottenFiles.clear();
+            markBehind();
+        }
+    }
+
+    public boolean wasEverRotten() {
+        return everRotten;
+    }
+
+    /** As the manual says to rebuild the index. */
+    public void killAndDeleteManifest() {
+        kill();
+        disk.delete(Manifest.FILE);
     }
 
     /** Records that every replica here is sure again. */

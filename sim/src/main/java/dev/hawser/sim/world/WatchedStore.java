@@ -190,6 +190,26 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public List<String> mend(int shardCount) {
+        return store.mend(shardCount);
+    }
+
+    @Override
+    public List<Integer> damagedDirectoryRecords() {
+        return store.damagedDirectoryRecords();
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return store.hasDamage();
+    }
+
+    @Override
+    public void repairDirectoryRecord(int number, byte[] directoryRecord) {
+        store.repairDirectoryRecord(number, directoryRecord);
+    }
+
+    @Override
     public long backlogBytes() {
         return store.backlogBytes();
     }

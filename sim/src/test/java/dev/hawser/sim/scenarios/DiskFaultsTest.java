@@ -16,9 +16,13 @@ import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +50,74 @@ class DiskFaultsTest {
             }
             assertEquals(s.a, s.leader(List.of(s.a)));
         });
+    }
+
+    /** Each is mended before the next, so only a minority is ever damaged. */
+    @Test
+    void damageThatAMajorityHasMendedInTurnCostsNothingInARebuildOfAll() {
+        Stage.play(s -> {
+            for (int i = 0; i < 60; i++) {
+                s.commit();
+            }
+            Reply.Appended x = s.commit();
+            s.settle();
+            for (Machine node : List.of(s.a, s.b, s.c)) {
+                String first = zeroFirstSegment(node);
+                s.until(node + " has written its segment again", () -> !node.disk.names().contains(first));
+                assertTrue(s.report(node).alarms().stream().anyMatch(alarm -> alarm.startsWith(first)));
+            }
+            s.nodes.forEach(Machine::killAndDeleteManifest);
+            s.nodes.forEach(Machine::start);
+            s.nodes.forEach(node -> assertEquals(x.version(), s.read(node, x.token()).head()));
+        });
+    }
+
+    /** The first segment has the term's first entry, which a copy of any other is checked against. */
+    @Test
+    void repairEndsWhenMoreEntriesAreFoundDamagedThanAreFetchedAtOnceAndTheTermsFirstIsFoundLast() {
+        Stage.play(s -> {
+            for (int i = 0; i < 60; i++) {
+                s.commit();
+            }
+            s.settle();
+            Stage.Dam copies = s.dam(Message.RepairResponse.class, s.c);
+            List<String> old = s.c.disk.names().stream().filter(name -> name.startsWith("log-")).toList();
+            s.c.markRotten();
+            old.subList(1, old.size() - 1).forEach(file -> zero(s.c, file));
+            s.until("the scrub has met the damage", () -> s.report(s.c).damaged());
+            s.run(4 * SECOND);
+            zeroFirstSegment(s.c);
+            copies.remove();
+            s.until("all is repaired", () -> !s.c.disk.names().contains(old.getFirst()) && !s.report(s.c).damaged());
+            LongStream.rangeClosed(1, s.last(s.c).index())
+                    .forEach(index -> assertNotNull(s.c.boot().store().run(0, index)));
+        });
+    }
+
+    @Test
+    void damageThatAStartFindsIsAnAlarm() {
+        Stage.play(s -> {
+            Request.Append victim = s.newAppend();
+            s.commit(s.nodes, victim);
+            s.settle();
+            s.c.kill();
+            s.flipBits(s.c, Spot.find(s.c, victim));
+            s.c.start();
+            s.run(SECOND);
+            assertTrue(s.report(s.c).alarms().stream().anyMatch(alarm -> alarm.contains("has lost data")));
+        });
+    }
+
+    private static String zeroFirstSegment(Machine node) {
+        String first = node.disk.names().stream().filter(name -> name.startsWith("log-")).findFirst().orElseThrow();
+        node.markRotten();
+        zero(node, first);
+        return first;
+    }
+
+    private static void zero(Machine node, String file) {
+        IntStream.range(1, Math.ceilDiv(node.disk.usedBytes(file), Disk.SECTOR_BYTES))
+                .forEach(sector -> node.disk.harm(file, sector, SimulatedDisk.Harm.ZEROS));
     }
 
     @Test

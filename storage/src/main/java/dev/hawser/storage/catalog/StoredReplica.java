@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
@@ -65,6 +66,8 @@ public final class StoredReplica {
     /** The highest commit that the log records. */
     public long loggedCommit;
     public long commitAtLastTick;
+    /** As a start would report it, so that it can be written again if its record is damaged. */
+    public HardState hardState = HardState.BLANK;
 
     StoredReplica(Image image) {
         shard = image.shard;

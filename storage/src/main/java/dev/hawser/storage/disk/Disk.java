@@ -21,6 +21,13 @@ public interface Disk extends Closeable {
         }
     }
 
+    /** A read of an open file failed, as one of a bad sector does. */
+    final class UnreadableException extends IOException {
+        public UnreadableException(String message) {
+            super(message);
+        }
+    }
+
     /** A file open for writing, by one thread at a time. */
     interface Output extends Closeable {
         /** Writes all that remains of the buffers, one after another. */

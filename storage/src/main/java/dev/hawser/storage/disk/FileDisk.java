@@ -3,6 +3,7 @@ package dev.hawser.storage.disk;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.files.Syncs;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -94,8 +95,16 @@ public final class FileDisk implements Disk {
         try (FileChannel channel = channel(name, access, StandardOpenOption.READ)) {
             long at = offset;
             do {
-                at += Math.max(0, channel.read(into, at));
+                at += Math.max(0, read(name, channel, into, at));
             } while (into.hasRemaining() && at < channel.size());
+        }
+    }
+
+    private int read(String name, FileChannel channel, ByteBuffer into, long at) throws IOException {
+        try {
+            return channel.read(into, at);
+        } catch (IOException e) {
+            throw channel.isOpen() ? new UnreadableException("cannot read " + folder.resolve(name) + ": " + e) : e;
         }
     }
 
@@ -155,7 +164,15 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncFolder() throws IOException {
-        Syncs.sync(folder);
+        try {
+            Syncs.sync(folder);
+        } catch (IOException e) {
+            throw syncFailed(e);
+        }
+    }
+
+    private SyncFailedException syncFailed(IOException cause) {
+        return new SyncFailedException("a sync in " + folder + " failed: " + cause.getMessage());
     }
 
     @Override
@@ -221,7 +238,11 @@ public final class FileDisk implements Disk {
         @Override
         public void sync() throws IOException {
             long began = System.nanoTime();
-            channel.force(false);
+            try {
+                channel.force(false);
+            } catch (IOException e) {
+                throw syncFailed(e);
+            }
             syncNanos.accept(System.nanoTime() - began);
         }
 

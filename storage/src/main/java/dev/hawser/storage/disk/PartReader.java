@@ -71,7 +71,7 @@ final class PartReader {
             for (long last = 1; done < length && last > 0; done += last) {
                 last = Libc.read(file.descriptor, bytes.asSlice(done), offset + done, 0, vector);
                 if (last < 0) {
-                    throw new IOException("cannot read " + folder.resolve(name));
+                    throw new Disk.UnreadableException("cannot read " + folder.resolve(name));
                 }
             }
             MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, 0, into, 0, length);

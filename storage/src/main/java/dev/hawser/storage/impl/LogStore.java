@@ -25,6 +25,7 @@ import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.storage.write.RecordWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,9 @@ public final class LogStore implements Store {
         recovered = recovery.replicas();
         log = new Log(files, recovery.end(), settings, state, host.writer(), this::onSynced);
         background = new Background(disk, files, log, recovery, state, settings, host);
-        reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged);
-        recordWriter = new RecordWriter(log, files.patches(), recovery, background, settings);
+        reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged,
+                address -> background.mender.found(address, address + 1));
+        recordWriter = new RecordWriter(log, recovery, background, settings);
         synced = log.synced();
         recordWriter.open(recovery);
     }
@@ -120,7 +122,7 @@ public final class LogStore implements Store {
     public boolean repair(SealedBatch batch) {
         Log.Place place = reader.placeOf(batch);
         if (place != null) {
-            recordWriter.patch(place, batch);
+            background.mender.patch(place, Objects.requireNonNull(catalog.replica(batch.shard())).incarnation, batch);
         }
         return place != null;
     }
@@ -145,7 +147,30 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable DamagedException pollDamage() {
-        return background.scrubber.poll();
+        return background.mender.pollWanted();
+    }
+
+    @Override
+    public List<String> mend(int shardCount) {
+        if (background.mender.needsRestatement() && health() == Health.OK) {
+            recordWriter.restate(shardCount);
+        }
+        return background.mender.takeNotices();
+    }
+
+    @Override
+    public List<Integer> damagedDirectoryRecords() {
+        return background.mender.wantedDirectoryRecords();
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return background.mender.hasDamage();
+    }
+
+    @Override
+    public void repairDirectoryRecord(int number, byte[] directoryRecord) {
+        background.mender.patchDirectoryRecord(number, directoryRecord);
     }
 
     @Override

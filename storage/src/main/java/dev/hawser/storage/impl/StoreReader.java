@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,16 @@ final class StoreReader {
     private final LogReader log;
     private final BatchReader batches;
     private final Consumer<IndexDamagedException> onIndexDamaged;
+    private final LongConsumer onRecordDamaged;
 
-    StoreReader(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged) {
+    StoreReader(Catalog catalog, Index index, LogReader log, Consumer<IndexDamagedException> onIndexDamaged,
+            LongConsumer onRecordDamaged) {
         this.catalog = catalog;
         this.index = index;
         this.log = log;
         batches = new BatchReader(catalog.cluster, log);
         this.onIndexDamaged = onIndexDamaged;
+        this.onRecordDamaged = onRecordDamaged;
     }
 
     /** Asks the index about a shard, or gives {@code absent} if there is no such replica. */
@@ -144,6 +148,7 @@ final class StoreReader {
             // The entry may have been replaced or dropped meanwhile, and its space given back.
             Location now = locate(shard, number);
             if (location.equals(now)) {
+                onRecordDamaged.accept(location.address());
                 throw new DamagedException(shard, number);
             }
             location = now;
@@ -152,8 +157,13 @@ final class StoreReader {
     }
 
     byte @Nullable [] directoryRecord(int number) {
-        LogRecord record = log.record(catalog.directoryRecordAddress(number));
-        return record == null ? null : new WireReader(record.body()).bytes();
+        long address = catalog.directoryRecordAddress(number);
+        LogRecord record = log.record(address);
+        if (record == null) {
+            onRecordDamaged.accept(address);
+            return null;
+        }
+        return new WireReader(record.body()).bytes();
     }
 
     /** Where the run that has exactly these entries is stored, if there is one. */

@@ -15,8 +15,8 @@ final class CompactedReader implements SegmentReader {
     private final long from;
     private long position;
     private int next;
-    /** Whether a record has been lost since the position. */
-    private boolean inHole;
+    /** How many records have been lost since the position. */
+    private int lost;
     private boolean done;
 
     /** {@code end} is {@link Long#MAX_VALUE} if no segment follows. */
@@ -27,7 +27,11 @@ final class CompactedReader implements SegmentReader {
         this.from = from;
         position = from;
         table = CompactedTable.of(files.disk, segment);
-        rows = table == null ? ByteBuffer.allocate(0) : table.readAll();
+        rows = ByteBuffer.allocate(table == null ? 0 : table.records() * CompactedTable.ROW_BYTES);
+        window.forget();
+        if (table != null) {
+            rows.put(window.view(segment.name(), table.start(), rows.capacity()));
+        }
         long ownEnd = table == null ? from + files.disk.blockBytes() : table.end();
         this.end = end == Long.MAX_VALUE ? Math.max(from, ownEnd) : end;
     }
@@ -41,7 +45,8 @@ final class CompactedReader implements SegmentReader {
             deliver(table, next++, visitor);
             return true;
         }
-        long soundTo = table == null || inHole ? position : table.end();
+        long soundTo = table == null ? position : Math.max(position, table.end());
+        reportLost(soundTo, visitor);
         if (soundTo < end) {
             visitor.hole(soundTo, end);
         }
@@ -62,14 +67,22 @@ final class CompactedReader implements SegmentReader {
         if (record == null && address >= position && address < end) {
             record = files.patches().find(address);
         }
-        if (record != null) {
-            if (inHole) {
-                visitor.hole(position, address);
-            }
-            visitor.record(files.patches().over(record));
+        if (record == null) {
+            lost++;
+        } else {
+            reportLost(address, visitor);
+            visitor.record(record);
             position = address + 1;
         }
-        inHole = record == null;
+    }
+
+    private void reportLost(long to, LogVisitor visitor) throws IOException {
+        if (lost == 1) {
+            visitor.badRecord(position, to);
+        } else if (lost > 1) {
+            visitor.hole(position, to);
+        }
+        lost = 0;
     }
 
     private long offset(CompactedTable layout, int row) {

@@ -32,7 +32,7 @@ record CompactedTable(Disk disk, Segment segment, int records, long end) {
         return segment.fileBytes() - bytes();
     }
 
-    ByteBuffer readAll() throws IOException {
+    private ByteBuffer readAll() throws IOException {
         return ByteBuffer.wrap(WholeFiles.read(disk, segment.name(), start(), bytes()));
     }
 

@@ -22,6 +22,7 @@ final class DurableMark {
     private final Disk disk;
     private @Nullable FileHeader newest;
     private int nextSlot;
+    private volatile boolean damaged;
 
     DurableMark(Disk disk, boolean exists) throws IOException {
         this.disk = disk;
@@ -44,17 +45,29 @@ final class DurableMark {
         return newest == null ? 0 : newest.end();
     }
 
+    /** From any thread. If a slot is bad, the next {@link #advance} writes the file anew. */
+    void check(ReadWindow window) throws IOException {
+        window.forget();
+        for (int slot = 0; slot < 2; slot++) {
+            if (FileHeader.parse(disk, window.view(FILE, (long) slot * disk.blockBytes(), FileHeader.BYTES)) == null) {
+                damaged = true;
+            }
+        }
+    }
+
     void advance(FolderIdentity identity, long durable) throws IOException {
-        if (newest != null && durable <= newest.end() && newest.format() == FileHeader.FORMAT) {
+        boolean anew = newest == null || damaged;
+        if (newest != null && !anew && durable <= newest.end() && newest.format() == FileHeader.FORMAT) {
             return;
         }
         int block = disk.blockBytes();
         FileHeader fileHeader = new FileHeader(identity, 2L * block, Math.max(durable, durable()), 0);
         ByteBuffer slots = ByteBuffer.allocate(2 * block);
         fileHeader.writeTo(slots);
-        if (newest == null) {
+        if (anew) {
             fileHeader.writeTo(slots.slice(block, block));
             WholeFiles.replace(disk, FILE, slots.array());
+            damaged = false;
         } else {
             try (Disk.Output out = disk.open(FILE, Disk.Access.CACHED)) {
                 out.write((long) nextSlot * block, slots.limit(block));

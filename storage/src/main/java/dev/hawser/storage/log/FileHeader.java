@@ -7,6 +7,7 @@ import dev.hawser.wire.Formats;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,16 @@ record FileHeader(FolderIdentity identity, long fileBytes, long end, int records
         out.putInt(CHECK_AT, Checksums.crc(out, 0, CHECK_AT));
     }
 
-    /** Returns null if the label is damaged. */
+    /** Returns null if the label is damaged or gone. */
     static @Nullable FileHeader read(Disk disk, String name, long offset) throws IOException {
-        ByteBuffer in = ByteBuffer.wrap(disk.readPart(name, offset, BYTES));
+        try {
+            return parse(disk, ByteBuffer.wrap(disk.readPart(name, offset, BYTES)));
+        } catch (NoSuchFileException | Disk.UnreadableException e) {
+            return null;
+        }
+    }
+
+    static @Nullable FileHeader parse(Disk disk, ByteBuffer in) throws IOException {
         if (in.getLong() != MAGIC || in.getInt(CHECK_AT) != Checksums.crc(in, 0, CHECK_AT)) {
             return null;
         }

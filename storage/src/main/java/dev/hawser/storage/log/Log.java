@@ -57,6 +57,13 @@ public final class Log {
         return queue.closeGroup();
     }
 
+    /** Returns the base of a new segment, in which the next record will be. */
+    public long beginSegment() {
+        long base = boundary();
+        segments.rollAt(base);
+        return base;
+    }
+
     /** Returns the address that {@link #synced} will reach. */
     public long flush() {
         long ticket = queue.requestAll();

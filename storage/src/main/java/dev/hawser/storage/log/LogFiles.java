@@ -144,6 +144,17 @@ public final class LogFiles {
         return true;
     }
 
+    /** For the scrub. A bad anchor is written again when it next moves, which is within a second. */
+    public void checkAnchor(ReadWindow window) throws IOException {
+        durableMark.check(window);
+    }
+
+    /** For the scrub. */
+    public boolean hasSoundLabel(Segment segment, ReadWindow window) throws IOException {
+        window.forget();
+        return FileHeader.parse(disk, window.view(segment.name(), 0, FileHeader.BYTES)) != null;
+    }
+
     /** A segment's label, or null if it is damaged. Refuses a file from another folder. */
     @Nullable
     FileHeader label(Segment segment) throws IOException {

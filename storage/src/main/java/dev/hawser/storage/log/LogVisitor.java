@@ -11,5 +11,10 @@ public interface LogVisitor {
      * Addresses that were durable and no longer pass their checks. A hole never covers a record that is delivered, so
      * any later loss shows as a new hole or a wider one.
      */
-    void hole(long from, long to);
+    void hole(long from, long to) throws IOException;
+
+    /** A hole that is known to hold just one record. */
+    default void badRecord(long from, long to) throws IOException {
+        hole(from, to);
+    }
 }

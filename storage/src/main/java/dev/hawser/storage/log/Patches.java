@@ -7,7 +7,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
@@ -24,6 +25,7 @@ public final class Patches {
 
     private final Disk disk;
     private final ConcurrentNavigableMap<Long, byte[]> byAddress = new ConcurrentSkipListMap<>();
+    private final Queue<Long> unsaved = new ConcurrentLinkedQueue<>();
 
     Patches(Disk disk, List<String> names) {
         this.disk = disk;
@@ -37,6 +39,7 @@ public final class Patches {
     /** Takes effect at once, and lasts from {@link #saveOne} on. A scan must know how much of the log it stands for. */
     public void add(Log.Place place, WireWriter record) {
         byAddress.put(place.address(), record.i64(withCheck(place.bytes())).toBytes());
+        unsaved.add(place.address());
     }
 
     private static long withCheck(int length) {
@@ -45,19 +48,34 @@ public final class Patches {
 
     /** Returns whether there was one to save. */
     public boolean saveOne() throws IOException {
-        for (Map.Entry<Long, byte[]> patch : byAddress.entrySet()) {
-            if (patch.getValue().length > 0) {
-                WholeFiles.replace(disk, name(patch.getKey()), patch.getValue());
-                byAddress.replace(patch.getKey(), patch.getValue(), SAVED);
-                return true;
-            }
+        Long address = unsaved.peek();
+        if (address == null) {
+            return false;
         }
-        return false;
+        byte[] patch = byAddress.getOrDefault(address, SAVED);
+        if (patch.length > 0) {
+            WholeFiles.replace(disk, name(address), patch);
+            byAddress.replace(address, patch, SAVED);
+        }
+        unsaved.remove();
+        return true;
+    }
+
+    public boolean hasUnsaved() {
+        return !unsaved.isEmpty();
+    }
+
+    /** Of the patches from one address up to another, in order. */
+    public List<Long> addresses(long from, long to) {
+        return List.copyOf(byAddress.subMap(from, to).keySet());
+    }
+
+    public boolean has(long address) {
+        return find(address) != null;
     }
 
     /** Null if there is none, or it is damaged too. */
-    @Nullable
-    LogRecord find(long address) {
+    public @Nullable LogRecord find(long address) {
         byte[] bytes = byAddress.isEmpty() ? null : byAddress.get(address);
         if (bytes == null) {
             return null;
@@ -75,16 +93,14 @@ public final class Patches {
         }
     }
 
-    /** An entry's record can be sound and still be patched, because its block's seal is not. */
-    LogRecord over(LogRecord sound) {
-        LogRecord patch = sound.kind() == LogRecord.Kind.ENTRY ? find(sound.address()) : null;
-        return patch == null ? sound : patch;
-    }
-
     void remove(long from, long to) throws IOException {
-        for (long address : byAddress.subMap(from, to).keySet()) {
+        List<Long> addresses = addresses(from, to);
+        for (long address : addresses) {
             byAddress.remove(address);
             disk.delete(name(address));
+        }
+        if (!addresses.isEmpty()) {
+            disk.syncFolder(); // A patch that came back would pass for new damage.
         }
     }
 

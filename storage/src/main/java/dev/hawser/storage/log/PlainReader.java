@@ -100,9 +100,12 @@ final class PlainReader implements SegmentReader {
                 at += record.storedBytes();
             } else {
                 int length = LogRecord.declaredLength(rest(group, at));
-                int next = length < 0 || length > group.limit() - at ? group.limit() : at + length;
-                visitor.hole(position + at, position + next);
-                at = next;
+                if (length < 0 || length > group.limit() - at) {
+                    visitor.hole(position + at, position + group.limit());
+                    return;
+                }
+                visitor.badRecord(position + at, position + at + length);
+                at += length;
             }
         }
     }
@@ -119,7 +122,7 @@ final class PlainReader implements SegmentReader {
     private @Nullable LogRecord record(ByteBuffer group, int at) {
         LogRecord record = SharedEnd.parse(position + at, rest(group, at),
                 (distance, bytes) -> distance > at ? null : group.slice(at - distance, bytes));
-        return record != null ? files.patches().over(record) : files.patches().find(position + at);
+        return record != null ? record : files.patches().find(position + at);
     }
 
     /** Whether the group's first bad record, if it has one, lies in a sector that was never written. */

@@ -38,10 +38,26 @@ public final class ReadWindow {
                 disk.read(file, start, buffer.clear().limit(bytes), Disk.Access.DIRECT);
             } catch (NoSuchFileException e) {
                 // Someone has deleted it, which is damage like any other.
+            } catch (Disk.UnreadableException e) {
+                readEachBlock(file);
             }
             MemorySegment.ofBuffer(buffer).fill((byte) 0);
             name = file;
         }
         return buffer.slice((int) (offset - start), length);
+    }
+
+    /** A block that cannot be read becomes ones, which pass neither for a record nor for a torn write. */
+    private void readEachBlock(String file) throws IOException {
+        for (int at = 0; at < buffer.limit(); at += disk.blockBytes()) {
+            ByteBuffer block = buffer.slice(at, disk.blockBytes());
+            try {
+                disk.read(file, start + at, block, Disk.Access.DIRECT);
+                MemorySegment.ofBuffer(block).fill((byte) 0);
+            } catch (Disk.UnreadableException e) {
+                MemorySegment.ofBuffer(block.clear()).fill((byte) -1);
+            }
+        }
+        buffer.position(buffer.limit());
     }
 }

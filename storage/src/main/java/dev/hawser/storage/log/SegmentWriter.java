@@ -24,6 +24,7 @@ final class SegmentWriter {
     private @Nullable Open open;
     /** A moving average of the groups' sizes. */
     private long usualBytes;
+    private volatile long rollAt;
 
     /** The segment being written. */
     private static final class Open {
@@ -49,8 +50,14 @@ final class SegmentWriter {
         labelBlock = disk.allocate(disk.blockBytes());
     }
 
+    /** From any thread. The group at this address will begin a segment. */
+    void rollAt(long address) {
+        rollAt = address;
+    }
+
     void write(Group group, List<ByteBuffer> bytes) throws IOException {
-        if (open == null || files.offset(open.segment, group.end()) > open.segment.fileBytes()) {
+        if (open == null || (group.start() >= rollAt && open.segment.base() < rollAt)
+                || files.offset(open.segment, group.end()) > open.segment.fileBytes()) {
             open = roll(group);
         }
         long offset = files.offset(open.segment, group.start());

@@ -22,13 +22,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** All of a store's work besides writing the log, as one task that always takes the most urgent job next. */
 public final class Background {
     public final Compactor compactor;
-    public final Scrubber scrubber;
+    public final Mender mender;
     private final Disk disk;
     private final DiskState state;
     private final Indexer indexer;
     private final Patches patches;
     private final Log log;
     private final IndexPace pace;
+    private final Scrubber scrubber;
     private final List<SerialTask.Step> jobs;
     private final BitSet waitingForSpace = new BitSet();
     private final SerialTask task;
@@ -43,9 +44,11 @@ public final class Background {
         patches = files.patches();
         this.log = log;
         pace = new IndexPace(log, indexer.index, settings);
-        compactor = new Compactor(disk, files, log, recovered, state, settings);
-        scrubber = new Scrubber(disk, files, log, recovered, settings);
-        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), compactor::step,
+        mender = new Mender(disk, files, log, recovered, this::wake);
+        compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
+        scrubber = new Scrubber(disk, files, log, settings, mender);
+        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), mender::step,
+                compactor::step,
                 scrubber::step);
         task = new SerialTask(host.background(), state, this::step);
     }
@@ -98,6 +101,7 @@ public final class Background {
         }
         if (ticked.getAndSet(false)) {
             waitingForSpace.clear();
+            mender.onTick();
             compactor.onTick();
             scrubber.onTick();
         }

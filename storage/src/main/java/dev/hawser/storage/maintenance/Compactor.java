@@ -11,20 +11,26 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogRecord;
-import dev.hawser.storage.log.LogVisitor;
 import dev.hawser.storage.log.ReadWindow;
 import dev.hawser.storage.log.Segment;
 import dev.hawser.storage.log.SegmentCompactor;
 import dev.hawser.storage.log.SegmentReader;
 import dev.hawser.storage.recovery.Recovery;
+import dev.hawser.storage.recovery.SealedRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Gives back the space of dropped replicas and replaced runs, by packing segments that are at least half dead. */
+/**
+ * Writes segments again with only what is needed: those that the {@link Mender} has patched, to be rid of their damage,
+ * and those that are at least half dead, to give back the space of dropped replicas and replaced runs.
+ */
 public final class Compactor {
+    /** More than the entries of one block take of the log. */
+    private static final long MOST_BLOCK_BYTES = 4 << 20;
+
     private final Disk disk;
     private final LogFiles files;
     private final Log log;
@@ -32,13 +38,15 @@ public final class Compactor {
     private final Indexer indexer;
     private final DiskState state;
     private final StoreSettings settings;
+    private final Mender mender;
     private @Nullable ReadWindow window;
     private @Nullable Job job;
     private long allowedBytes;
     private volatile boolean waitingForSync;
     private volatile boolean wantsManifest;
 
-    Compactor(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings) {
+    Compactor(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
+            Mender mender) {
         this.disk = disk;
         this.files = files;
         this.log = log;
@@ -46,6 +54,7 @@ public final class Compactor {
         this.indexer = recovered.indexer();
         this.state = state;
         this.settings = settings;
+        this.mender = mender;
     }
 
     void onTick() {
@@ -82,11 +91,15 @@ public final class Compactor {
     }
 
     private @Nullable Job choose() throws IOException {
+        Segment patched = mender.nextToRewrite();
+        if (patched != null) {
+            return new Job(patched, List.of());
+        }
         Set<Integer> live = catalog.replicas().stream().map(replica -> replica.incarnation).collect(Collectors.toSet());
         for (Segment segment : files.segments()) {
             long end = files.nextBase(segment.base());
             List<Integer> dead = catalog.garbageEstimator.mostlyDead(segment.base(), end, live);
-            if (end == Long.MAX_VALUE || dead.isEmpty()) {
+            if (end == Long.MAX_VALUE || dead.isEmpty() || mender.isDamaged(segment)) {
                 continue;
             }
             if (end > indexer.manifestAddress()) {
@@ -107,23 +120,35 @@ public final class Compactor {
         }
     }
 
-    private final class Job implements LogVisitor {
+    private final class Job implements SealedRecords.Visitor {
+        private final Segment segment;
+        private final long end;
         private final List<Integer> deadSamples;
-        private final SegmentReader reader;
         private final SegmentCompactor segmentCompactor;
-        private boolean damaged;
+        private final SealedRecords sealed = new SealedRecords(files, this);
+        private final AddressRanges holes = new AddressRanges();
+        private final AddressRanges filled = new AddressRanges();
+        private SegmentReader reader;
+        /** Whether a hole may hold the seal of a block that is still going on. */
+        private boolean mayLackSeal;
         /** A block's entries lie between its seal and the next. It waits here until something after it is needed. */
         private @Nullable LogRecord seal;
         /** Whatever killed a record is below this address, and must be durable before the record goes. */
         private long judgedAt;
 
         Job(Segment segment, List<Integer> deadSamples) throws IOException {
+            this.segment = segment;
+            end = files.nextBase(segment.base());
             this.deadSamples = deadSamples;
+            reader = open(segment);
+            segmentCompactor = new SegmentCompactor(files, segment);
+        }
+
+        private SegmentReader open(Segment next) throws IOException {
             if (window == null) {
                 window = new ReadWindow(disk, settings.groupBytes());
             }
-            reader = SegmentReader.open(files, segment, segment.base(), log.synced(), window);
-            segmentCompactor = new SegmentCompactor(files, segment);
+            return SegmentReader.open(files, next, next.base(), log.synced(), window);
         }
 
         boolean step() throws IOException {
@@ -134,6 +159,8 @@ public final class Compactor {
                 return false;
             }
             segmentCompactor.finish();
+            mender.rewritten(segment.base(), end);
+            holes.between(end, Long.MAX_VALUE).forEach(mender::found);
             catalog.garbageEstimator.reclaimed(deadSamples);
             job = null;
             waitingForSync = false;
@@ -147,27 +174,55 @@ public final class Compactor {
             long start = reader.position();
             boolean more = true;
             while (more && reader.position() - start < settings.groupBytes()) {
-                more = reader.advance(this);
+                more = reader.advance(sealed) || followBlock();
             }
             allowedBytes -= settings.groupBytes();
-            if (damaged) {
-                // A hole is evidence that a rebuild needs, and packing would erase it.
-                catalog.garbageEstimator.reclaimed(deadSamples);
-                close();
-            } else if (more) {
+            if (more) {
                 segmentCompactor.sync();
-            } else {
+            } else if (holes.isEmpty() || holesAreFilled()) {
                 // Its block may go on in the next segment.
                 keepSeal();
                 waitingForSync = true;
                 judgedAt = log.flush();
+            } else {
+                // A hole is evidence that a rebuild needs, until nothing that it held is missed.
+                holes.between(0, Long.MAX_VALUE).forEach(mender::found);
+                mender.notYet(segment);
+                close();
             }
             return true;
         }
 
+        /** Entries in the next segments may need a seal that is lost in this one. Returns whether it reads on. */
+        private boolean followBlock() throws IOException {
+            long at = reader.position();
+            Segment next = files.segmentAt(at);
+            if (!mayLackSeal || at - end > MOST_BLOCK_BYTES || at >= log.synced() || next == null
+                    || next.base() != at) {
+                return false;
+            }
+            reader = open(next);
+            return true;
+        }
+
+        private boolean holesAreFilled() {
+            LiveRecords live = new LiveRecords(catalog, indexer.index);
+            return mender.isRestatedBelow(end)
+                    && live.directoryRecords(holes, 0, end).stream().map(catalog::directoryRecordAddress)
+                            .allMatch(filled::contains)
+                    && catalog.replicas().stream()
+                            .flatMap(replica -> live.runs(replica, holes, 0, Long.MAX_VALUE).stream())
+                            .allMatch(run -> filled.contains(run.address()));
+        }
+
         @Override
         public void record(LogRecord record) throws IOException {
-            if (record.kind() == LogRecord.Kind.BLOCK_SEAL) {
+            boolean isSeal = record.kind() == LogRecord.Kind.BLOCK_SEAL;
+            mayLackSeal &= !isSeal;
+            if (record.address() >= end) {
+                return;
+            }
+            if (isSeal) {
                 seal = record.copy();
             } else if (isNeeded(record)) {
                 keepSeal();
@@ -195,8 +250,24 @@ public final class Compactor {
         }
 
         @Override
-        public void hole(long from, long to) {
-            damaged = true;
+        public void unsealed(LogRecord entry) {
+            holes.add(entry.address(), entry.address() + 1);
+        }
+
+        @Override
+        public void hole(long from, long to) throws IOException {
+            if (from >= end) {
+                return;
+            }
+            holes.add(from, to);
+            mayLackSeal = true;
+            for (long address : files.patches().addresses(from, to)) {
+                LogRecord patch = files.patches().find(address);
+                if (patch != null) {
+                    record(patch);
+                    filled.add(address, address + 1);
+                }
+            }
         }
     }
 }

@@ -10,7 +10,6 @@ import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.log.LogScan;
-import dev.hawser.storage.log.LogVisitor;
 import dev.hawser.storage.log.ReadWindow;
 import dev.hawser.storage.log.Segment;
 import dev.hawser.wire.WireReader;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -44,7 +42,7 @@ public final class FolderScan {
      *
      * @param file the segment that should hold them, or a description if it is gone
      * @param address where they begin in the log
-     * @param known whether the node has found this at a start, and has treated what it lost there as lost
+     * @param known whether nothing is lost by it, or the node has found it at a start and made up for it
      */
     public record Damage(String file, long address, long bytes, boolean known) {}
 
@@ -120,7 +118,7 @@ public final class FolderScan {
                 if (last != null && last.incarnation == record.incarnation()) {
                     lanes.add(record);
                 }
-            }, (_, _) -> {});
+            });
             lanes.finish();
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
@@ -130,37 +128,25 @@ public final class FolderScan {
     /** A first pass, which decodes no run, learns which replicas are dropped later on. */
     private void readOutline() throws IOException {
         Replay replay = new Replay(outline, (_, _) -> {});
-        Holes all = new Holes();
-        scan(record -> {
+        Losses losses = scan(record -> {
             if (record.kind().holdsEntries()) {
                 outline.adopt(record.shard(), record.incarnation());
             } else {
                 replay.record(record);
             }
-        }, (from, to) -> {
-            replay.hole(from, to);
-            all.add(from, to);
         });
-        Set<Holes.Range> fresh = new HashSet<>(replay.holes.ranges());
-        for (Holes.Range hole : all.ranges()) {
+        Set<Holes.Range> fresh = new HashSet<>(losses.fresh.ranges());
+        for (Holes.Range hole : losses.all.ranges()) {
             Segment segment = files.segmentAt(hole.from());
             damage.add(new Damage(segment == null ? "the first log file" : segment.name(), hole.from(),
                     hole.to() - hole.from(), !fresh.contains(hole)));
         }
     }
 
-    private void scan(Consumer<LogRecord> onRecord, BiConsumer<Long, Long> onHole) throws IOException {
-        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new SealedRecords(new LogVisitor() {
-            @Override
-            public void record(LogRecord record) {
-                onRecord.accept(record);
-            }
-
-            @Override
-            public void hole(long from, long to) {
-                onHole.accept(from, to);
-            }
-        }));
+    private Losses scan(Consumer<LogRecord> onRecord) throws IOException {
+        Losses losses = new Losses(onRecord);
+        LogScan.run(files, 0, 0, new ReadWindow(disk, READ_AHEAD_BYTES), new SealedRecords(files, losses));
+        return losses;
     }
 
     private Catalog emptyCatalog() {

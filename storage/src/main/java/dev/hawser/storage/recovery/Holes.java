@@ -33,6 +33,11 @@ public final class Holes {
         out.list(joined, (range, to) -> to.number(range.from).number(range.to));
     }
 
+    /** Forgets the hole that begins here. */
+    void forgive(long from) {
+        ranges.removeIf(range -> range.from == from);
+    }
+
     /** Forgets the holes that a LOSS record covers. Damage that came after it stays. */
     void forgive(LogRecord loss) {
         NavigableMap<Long, Long> known = new TreeMap<>();

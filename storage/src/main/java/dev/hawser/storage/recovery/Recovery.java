@@ -33,9 +33,11 @@ import java.util.TreeMap;
  *
  * @param end where the log goes on
  * @param holes damage that the log does not record yet; if there is any, every promise here is blank
+ * @param damage all that this start has met
  * @param needsManifest whether the next start would otherwise repeat costly work
  */
-public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Map<Integer, SavedReplica> replicas,
+public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, Holes damage,
+        Map<Integer, SavedReplica> replicas,
         boolean needsManifest) {
     public static Recovery run(Disk disk, LogFiles files, DiskState state, StoreSettings settings) throws IOException {
         files.settle();
@@ -84,24 +86,26 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
 
         Recovery run(long knownDurable) throws IOException {
             indexer.load(from, settings.replayBytes() / 2);
-            Replay replay = new Replay(catalog, this::index);
+            Losses losses = new Losses(new Replay(catalog, this::index)::record);
             long end;
             try {
                 end = LogScan.run(files, from.catalog().address(), knownDurable,
-                        new ReadWindow(disk, settings.groupBytes()), new SealedRecords(replay));
+                        new ReadWindow(disk, settings.groupBytes()), new SealedRecords(files, losses));
             } catch (UncheckedIOException e) {
                 throw new IOException(e.getMessage(), e);
             }
-            boolean damaged = !replay.holes.ranges().isEmpty();
+            boolean damaged = !losses.fresh.ranges().isEmpty();
             if (damaged) {
                 catalog.lostData();
             }
-            dropDamagedDirectoryRecords();
+            dropDamagedDirectoryRecords(losses.all);
             Map<Integer, SavedReplica> replicas = new TreeMap<>();
             for (StoredReplica replica : catalog.replicas()) {
-                replicas.put(replica.shard, saved(replica.image()));
+                SavedReplica saved = saved(replica.image());
+                replica.hardState = saved.hardState();
+                replicas.put(replica.shard, saved);
             }
-            return new Recovery(catalog, indexer, end, replay.holes, replicas, damaged || filledMemtable);
+            return new Recovery(catalog, indexer, end, losses.fresh, losses.all, replicas, damaged || filledMemtable);
         }
 
         private void index(StoredReplica replica, BatchSummary batch) {
@@ -129,9 +133,11 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             }
         }
 
-        private void dropDamagedDirectoryRecords() {
+        private void dropDamagedDirectoryRecords(Holes damage) {
             for (int number = 0; number < catalog.directoryRecordCount(); number++) {
-                if (reader.record(catalog.directoryRecordAddress(number)) == null) {
+                long address = catalog.directoryRecordAddress(number);
+                if (reader.record(address) == null) {
+                    damage.add(address, address + 1);
                     catalog.dropDirectoryRecordsFrom(number);
                 }
             }

@@ -9,14 +9,11 @@ import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
-import dev.hawser.storage.log.LogVisitor;
 import dev.hawser.wire.WireReader;
 import java.util.function.BiConsumer;
 
 /** Applies a log's records to a catalog. After a hole it keeps each run that still links to its shard's log. */
-final class Replay implements LogVisitor {
-    /** The holes that no earlier start has dealt with. */
-    final Holes holes = new Holes();
+final class Replay {
     private final Catalog catalog;
     private final BiConsumer<StoredReplica, BatchSummary> onCommit;
 
@@ -25,8 +22,7 @@ final class Replay implements LogVisitor {
         this.onCommit = onCommit;
     }
 
-    @Override
-    public void record(LogRecord record) {
+    void record(LogRecord record) {
         switch (record.kind()) {
             case BLOCK_SEAL -> {
                 // Its entries follow, and refer to it.
@@ -36,10 +32,7 @@ final class Replay implements LogVisitor {
             case COMMIT -> commit(record);
             case DROP -> catalog.drop(replica(record).shard);
             case NOTE -> catalog.putDirectoryRecord(record.number(), record.address());
-            case LOSS -> {
-                holes.forgive(record);
-                catalog.lostData();
-            }
+            case LOSS -> catalog.lostData();
         }
     }
 
@@ -73,10 +66,5 @@ final class Replay implements LogVisitor {
 
     private StoredReplica replica(LogRecord record) {
         return catalog.adopt(record.shard(), record.incarnation());
-    }
-
-    @Override
-    public void hole(long from, long to) {
-        holes.add(from, to);
     }
 }

@@ -1,6 +1,8 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.storage.catalog.BatchCodec;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.log.LogVisitor;
 import java.io.IOException;
@@ -8,38 +10,77 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Shows a visitor an entry whose block's seal is damaged as a hole, since no proof of it could be made. */
+/** Shows a visitor which entries have lost their block's seal, so that no proof of them could be made. */
 public final class SealedRecords implements LogVisitor {
-    private final NavigableMap<Long, Long> holes;
-    private final LogVisitor visitor;
+    /** Receives a log in order, with each patched entry as its patch. */
+    public interface Visitor extends LogVisitor {
+        /** In place of {@link #record}. */
+        default void unsealed(LogRecord entry) throws IOException {
+            hole(entry.address(), entry.address() + entry.storedBytes());
+        }
 
-    SealedRecords(LogVisitor visitor) {
-        this(new TreeMap<>(), visitor);
+        /** The hole that begins here held a block's seal and nothing else. */
+        default void heldOnlyASeal(long from) {}
     }
 
-    /** {@code holes} has the end of each hole by its start, and may be kept for a scan that goes on from this one. */
-    public SealedRecords(NavigableMap<Long, Long> holes, LogVisitor visitor) {
-        this.holes = holes;
+    private record Hole(long to, boolean isOneRecord) {}
+
+    private final LogFiles files;
+    private final Visitor visitor;
+    private final NavigableMap<Long, Hole> holes = new TreeMap<>();
+    /** The seal that was met or referred to last. */
+    private long sealAddress;
+    private boolean sealIsSound;
+
+    public SealedRecords(LogFiles files, Visitor visitor) {
+        this.files = files;
         this.visitor = visitor;
     }
 
     @Override
     public void record(LogRecord record) throws IOException {
-        if (!holes.isEmpty() && record.kind() == LogRecord.Kind.ENTRY && isInHole(BatchCodec.sealAddress(record))) {
-            visitor.hole(record.address(), record.address() + record.storedBytes());
-        } else {
+        if (record.kind() == LogRecord.Kind.BLOCK_SEAL) {
+            sealAddress = record.address();
+            sealIsSound = true;
+        }
+        if (record.kind() != LogRecord.Kind.ENTRY) {
             visitor.record(record);
+            return;
+        }
+        if (BatchCodec.sealAddress(record) != sealAddress) {
+            lookFor(BatchCodec.sealAddress(record));
+        }
+        LogRecord patch = files.patches().find(record.address());
+        if (patch != null || sealIsSound) {
+            visitor.record(patch != null ? patch : record);
+        } else {
+            visitor.unsealed(record);
         }
     }
 
-    private boolean isInHole(long address) {
-        Map.Entry<Long, Long> hole = holes.floorEntry(address);
-        return hole != null && address < hole.getValue();
+    /** A seal that the scan has not delivered is in a hole, or before the scan's start. */
+    private void lookFor(long address) {
+        Map.Entry<Long, Hole> hole = holes.floorEntry(address);
+        sealAddress = address;
+        if (hole == null || address >= hole.getValue().to) {
+            sealIsSound = new LogReader(files).record(address) != null;
+            return;
+        }
+        sealIsSound = false;
+        if (hole.getValue().isOneRecord) {
+            visitor.heldOnlyASeal(hole.getKey());
+        }
     }
 
     @Override
-    public void hole(long from, long to) {
-        holes.merge(from, to, Math::max);
+    public void hole(long from, long to) throws IOException {
+        holes.put(from, new Hole(to, false));
+        visitor.hole(from, to);
+    }
+
+    @Override
+    public void badRecord(long from, long to) throws IOException {
+        holes.put(from, new Hole(to, true));
         visitor.hole(from, to);
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.storage.write;
 
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -14,11 +15,9 @@ import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
-import dev.hawser.storage.log.Patches;
 import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.wire.WireWriter;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,6 @@ public final class RecordWriter {
     private static final int MOST_KEPT_SCRATCH_BYTES = 2 << 20;
 
     private final Log log;
-    private final Patches patches;
     private final Catalog catalog;
     private final Indexer indexer;
     private final Background background;
@@ -39,9 +37,8 @@ public final class RecordWriter {
     private @Nullable BlockSeal storedSeal;
     private long sealAddress;
 
-    public RecordWriter(Log log, Patches patches, Recovery recovered, Background background, StoreSettings settings) {
+    public RecordWriter(Log log, Recovery recovered, Background background, StoreSettings settings) {
         this.log = log;
-        this.patches = patches;
         this.background = background;
         this.settings = settings;
         catalog = recovered.catalog();
@@ -111,6 +108,7 @@ public final class RecordWriter {
 
     public void save(int shard, HardState hardState) {
         StoredReplica replica = catalog.findOrCreate(shard);
+        replica.hardState = hardState;
         hardState.write(begin());
         replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, 0));
     }
@@ -154,14 +152,23 @@ public final class RecordWriter {
                 log.append(begin().bytes(directoryRecord), LogRecord.Kind.NOTE, 0, 0, number));
     }
 
-    /** Puts a good copy in place of a stored run. */
-    public void patch(Log.Place place, SealedBatch batch) {
-        WireWriter out = new WireWriter();
-        BatchCodec.encode(batch, out);
-        int incarnation = Objects.requireNonNull(catalog.replica(batch.shard())).incarnation;
-        LogRecord.finish(out, place.address(), LogRecord.Kind.RUN, batch.shard(), incarnation, 0);
-        patches.add(place, out);
-        background.wake();
+    /**
+     * Begins a segment with every hard state, commit and drop, so that none before it is needed. A hard state is written
+     * as blank if a loss has made it so, and so no earlier record of a loss is needed either.
+     */
+    public void restate(int shardCount) {
+        long from = log.beginSegment();
+        for (int shard = Shards.DIRECTORY; shard < shardCount; shard++) {
+            StoredReplica replica = catalog.replica(shard);
+            if (replica == null) {
+                log.append(begin(), LogRecord.Kind.DROP, shard, 0, 0);
+            } else {
+                save(shard, replica.hardState);
+                logCommit(replica);
+            }
+        }
+        freeze(null);
+        background.mender.restated(from, frozenAt);
     }
 
     public void tick() {

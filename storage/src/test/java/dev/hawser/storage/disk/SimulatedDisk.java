@@ -32,6 +32,11 @@ public final class SimulatedDisk {
         }
     }
 
+    /** What can become of a sector. */
+    public enum Harm {
+        ZEROS, GARBAGE, UNREADABLE
+    }
+
     private final SplittableRandom random;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
     private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
@@ -114,21 +119,35 @@ public final class SimulatedDisk {
         existing(name).flipBit(offset, bit);
     }
 
+    public synchronized void harm(String name, int sector, Harm harm) {
+        SimulatedFile file = existing(name);
+        for (int at = sector * Disk.SECTOR_BYTES; at < Math.min(file.size(), (sector + 1) * Disk.SECTOR_BYTES); at++) {
+            file.bytes()[at] = harm == Harm.GARBAGE ? (byte) random.nextInt() : 0;
+        }
+        file.unreadable.set(sector, harm == Harm.UNREADABLE);
+    }
+
+    /** The file's size without the zeros at its end. */
+    public synchronized int usedBytes(String name) {
+        SimulatedFile file = existing(name);
+        int used = file.size();
+        while (used > 0 && file.bytes()[used - 1] == 0) {
+            used--;
+        }
+        return used;
+    }
+
     /** Flips one bit in the used part of a random file, and returns the file's name, or null if nothing changed. */
     public synchronized @Nullable String flipRandomBit() {
         if (files.isEmpty()) {
             return null;
         }
         String name = names().get(random.nextInt(files.size()));
-        SimulatedFile file = existing(name);
-        int used = file.size();
-        while (used > 0 && file.bytes()[used - 1] == 0) {
-            used--;
-        }
+        int used = usedBytes(name);
         if (used == 0) {
             return null;
         }
-        file.flipBit(random.nextInt(used), random.nextInt(Byte.SIZE));
+        flipBit(name, random.nextInt(used), random.nextInt(Byte.SIZE));
         return name;
     }
 

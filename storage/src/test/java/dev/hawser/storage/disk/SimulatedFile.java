@@ -17,6 +17,8 @@ final class SimulatedFile {
     private final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
     /** Sectors that take up space. The rest are holes. */
     private final BitSet allocated = new BitSet();
+    /** Sectors whose reads fail until they are written. */
+    final BitSet unreadable = new BitSet();
 
     byte[] bytes() {
         return bytes;
@@ -44,6 +46,7 @@ final class SimulatedFile {
         }
         remember(offset, end);
         allocated.set(offset / SECTOR, Math.ceilDiv(end, SECTOR));
+        unreadable.clear(offset / SECTOR, end / SECTOR);
         source.get(bytes, offset, end - offset);
     }
 
@@ -95,6 +98,7 @@ final class SimulatedFile {
         copy.bytes = bytes.clone();
         copy.size = size;
         copy.allocated.or(allocated);
+        copy.unreadable.or(unreadable);
         copy.sync();
         return copy;
     }

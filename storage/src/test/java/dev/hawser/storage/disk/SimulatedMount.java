@@ -34,6 +34,10 @@ record SimulatedMount(SimulatedDisk disk, int mount) implements Disk {
         checkAligned(access, offset, into);
         synchronized (disk) {
             SimulatedFile file = disk.find(mount, name);
+            int bad = file.unreadable.nextSetBit((int) Math.min(offset / SECTOR_BYTES, Integer.MAX_VALUE));
+            if (bad >= 0 && (long) bad * SECTOR_BYTES < offset + into.remaining()) {
+                throw new UnreadableException("Input/output error");
+            }
             if (offset < file.size()) {
                 into.put(file.bytes(), (int) offset, (int) Math.min(into.remaining(), file.size() - offset));
             }
