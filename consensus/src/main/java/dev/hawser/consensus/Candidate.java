@@ -18,9 +18,11 @@ final class Candidate {
     private final Replica replica;
     private final Host host;
     private final Map<Integer, Vote> votes = new TreeMap<>();
+    private final Elections.Cause cause;
     private Ballot ballot;
 
-    Candidate(Replica replica) {
+    Candidate(Replica replica, Elections.Cause cause) {
+        this.cause = cause;
         this.replica = replica;
         host = replica.host;
         ballot = preBallot();
@@ -52,6 +54,11 @@ final class Candidate {
             return;
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
+        if (ballot.preVote()) {
+            host.elections().began(replica.shard, cause, replica.leader());
+        } else {
+            host.elections().won(cause);
+        }
         replica.adopt(proof, host.self());
         if (!ballot.preVote()) {
             Leader leader = new Leader(replica, proof);

@@ -19,6 +19,7 @@ final class ElectionTimer {
     private boolean dismissed;
     private boolean resigned;
     private long resignedAt;
+    private boolean namedSuccessor;
     private boolean led;
     /** Whether {@code standAt} is set: there is no leader, and an election could be won. */
     private boolean waiting;
@@ -67,8 +68,9 @@ final class ElectionTimer {
     void leaderResigned(int successor) {
         resigned = true;
         resignedAt = host.now();
+        namedSuccessor = successor == host.self();
         noteLed(false);
-        if (successor == host.self()) {
+        if (namedSuccessor) {
             stand();
         } else if (successor != 0) {
             holdUntil(host.now() + host.timing().retry() + rank() * host.timing().stagger());
@@ -111,7 +113,7 @@ final class ElectionTimer {
         if (!waiting) {
             holdUntil(host.now() + rank() * stagger());
         }
-        if (host.now() - standAt >= 0 && host.mayStand(rank() == 0)) {
+        if (host.now() - standAt >= 0 && host.elections().mayStand(rank() == 0)) {
             stand();
         }
         return failures < MAX_BACKOFF_STEPS;
@@ -144,9 +146,21 @@ final class ElectionTimer {
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
         holdUntil(host.now() + withJitter(wait));
         if (campaign == null || !campaign.canGoOn()) {
-            campaign = new Candidate(replica);
+            campaign = new Candidate(replica, cause());
         }
         campaign.start();
+    }
+
+    private Elections.Cause cause() {
+        int leader = replica.leader();
+        if (resigned) {
+            return namedSuccessor ? Elections.Cause.HAND_OVER : Elections.Cause.RESIGNED;
+        } else if (leader == 0) {
+            return Elections.Cause.NO_WINNER;
+        } else if (dismissed) {
+            return Elections.Cause.DISTRUSTED;
+        }
+        return host.peers().healthy(leader) ? Elections.Cause.NOT_LEADING : Elections.Cause.DOWN;
     }
 
     private boolean couldWin() {
@@ -167,23 +181,9 @@ final class ElectionTimer {
         return replica.incarnation().recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0;
     }
 
-    /** How many working voters are preferred to this one. Successors stand in turn, so that votes do not split. */
+    /** Successors stand in turn, so that votes do not split. A former leader is waited for only after a restart. */
     private int rank() {
-        Configuration configuration = replica.log.configuration();
-        Peers peers = host.peers();
-        boolean prompt = peers.prompt(host.self());
-        int rank = prompt ? 0 : configuration.members().size();
-        for (int node : configuration.joint()
-                ? Configuration.nodesOf(LeaderOrder.of(replica.shard, configuration.incoming(), peers),
-                        configuration.voters())
-                : LeaderOrder.of(replica.shard, configuration.voters(), peers)) {
-            if (node == host.self()) {
-                break;
-            }
-            boolean ahead = prompt ? peers.prompt(node) : peers.healthy(node);
-            rank += ahead && (node != replica.leader() || !isRecovered()) ? 1 : 0;
-        }
-        return rank;
+        return host.elections().rank(replica, isRecovered() ? replica.leader() : 0);
     }
 
     private void holdUntil(long time) {

@@ -76,11 +76,10 @@ public interface Host {
     /** A backlog that is waiting may have become more urgent, or less. */
     void reconsider(Backlog backlog);
 
-    /** Takes a place among the elections that this node runs at once, if one is free. */
-    boolean mayStand(boolean preferred);
+    Elections elections();
 
     /**
-     * Whether a leader may start a hand-over or an unhurried configuration change now. These are rationed, so that
+     * Whether a leader may start an unhurried configuration change now. These are rationed, so that
      * thousands of shards do not do so together and hold up appends.
      */
     boolean mayStartBackgroundChange();

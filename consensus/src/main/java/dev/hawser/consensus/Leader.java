@@ -21,8 +21,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders entries and feeds the other members. Its {@link ConfChangeSchedule} says when the configuration changes, and
- * its {@link StepDown} when to go.
+ * Orders entries and feeds the other members. Its {@link ConfChangeSchedule} says when the configuration changes, its
+ * {@link StepDown} when it must go, and its {@link HandOver} passes the shard on.
  */
 final class Leader implements Role {
     private final Replica replica;
@@ -34,14 +34,16 @@ final class Leader implements Role {
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
     private Position head;
+    /** Whether it is recovered, and has committed all that came before its term. */
     private boolean ready;
     /** Whether the configuration is part of the way through a move. */
     private boolean changing;
     private boolean configurationDue = true;
     /** The member that a hand-over waits for, or 0. */
     private int successor;
-    /** These two work on timers, so that an entry never has to load them. */
+    /** These work on timers, so that an entry never has to load them. */
     private final StepDown stepDown;
+    final HandOver handOver;
     private final ConfChangeSchedule schedule;
 
     Leader(Replica replica, ElectionCertificate proof) {
@@ -51,17 +53,13 @@ final class Leader implements Role {
         log = replica.log;
         head = log.last();
         stepDown = new StepDown(replica, this);
+        handOver = new HandOver(replica, this);
         schedule = new ConfChangeSchedule(replica, this);
     }
 
     void announce() {
         matchProgressToConfiguration();
         replica.flushSoon();
-    }
-
-    /** Whether it is recovered, and has committed all that came before its term. */
-    boolean isReady() {
-        return ready;
     }
 
     boolean takesProposals() {
@@ -233,7 +231,9 @@ final class Leader implements Role {
         if (schedule.isStepDue()) {
             reviewConfiguration();
         }
-        stepDown.considerHandOver(successor);
+        if (successor != 0) {
+            handOver.tick(successor);
+        }
         schedule.reportSettled();
         return successor != 0;
     }

@@ -5,29 +5,14 @@ public interface Peers {
     /** Whether each of the two nodes hears the other. */
     boolean reachable(int node);
 
-    /** Reachable, with a working disk and event loop. */
+    /** Not down: reachable, with a working disk and event loop. */
     boolean healthy(int node);
 
     /** Whether the node says that its disk is full. See {@link DiskSpace}. */
     boolean diskFull(int node);
 
-    /** Healthy, with room on its disk, and clients can reach it and get answers. */
-    boolean serving(int node);
-
-    /** Whether this node has yet to find out if the other's client port answers. */
-    boolean probePending(int node);
-
-    /** Serving, and not so much slower than its peers that another node would lead better. */
-    boolean prompt(int node);
-
     /** Healthy, with room on its disk and no work queueing. */
     boolean keepsUp(int node);
-
-    /** Whether the node's loop keeps to its timers, or at least as well as this one's. */
-    boolean hasTimeToSpare(int node);
-
-    /** How many leaders the node asks its replica sets to have, or 0 if it is silent. See {@link LeaderOrder}. */
-    int leadersWanted(int node);
 
     /** Whether the node says that it leads the shard. */
     boolean leads(int node, int shard);

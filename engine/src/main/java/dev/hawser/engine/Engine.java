@@ -11,6 +11,7 @@ import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
 import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.liveness.Vitals;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Linger;
@@ -18,6 +19,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.engine.loop.Timeouts;
+import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
 import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.HostedShard;
@@ -64,6 +66,7 @@ public final class Engine {
     private final Flusher flusher;
     private final Linger linger;
     private final ShardSet shards;
+    private final Balancer balancer;
     private final DirectoryFreshness freshness;
     private final RequestHandler requestHandler;
     private final DirectorySync sync;
@@ -101,6 +104,7 @@ public final class Engine {
                 new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
                 repairs,
                 (shard, set) -> new Appends(shard, set, proposals));
+        balancer = new Balancer(shards, hosted, shards.host.succession);
         freshness = new DirectoryFreshness(shards, flusher);
         requestHandler = new RequestHandler(loop, shards, freshness);
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
@@ -125,14 +129,15 @@ public final class Engine {
 
     private boolean tick(long late) {
         Timeouts timeouts = loop.timeouts;
-        boolean healthy = loop.store.health() != Store.Health.FAILED && flusher.diskStillNanos() < timeouts.failure();
-        boolean queueing = Math.max(flusher.syncWaitNanos(), inbound.takeLongestWaitNanos()) > timeouts.queueing();
+        Vitals vitals = new Vitals(flusher.diskStillNanos(), flusher.syncWaitNanos(), inbound.takeLongestWaitNanos(),
+                late);
         int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
-        failureDetector.look(healthy, queueing, flusher.syncWaitNanos(), late, leaders, shards.led(), shards.timers);
-        loop.budget.observe(loop.platform.machineLoad(), queueing, loop.now());
+        failureDetector.look(vitals, leaders, shards.led(), shards.timers);
+        loop.budget.observe(loop.platform.machineLoad(), vitals.isQueueing(timeouts), loop.now());
         shards.waits.tick();
         shards.host.blocks().tick();
-        boolean due = shards.timers.tick();
+        boolean due = balancer.tick();
+        due |= shards.timers.tick();
         loop.runDeferred();
         requestHandler.tick(flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
@@ -147,6 +152,8 @@ public final class Engine {
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
             vouching.eachSecond();
+            balancer.eachSecond();
+            shards.host.succession.eachSecond();
         }
         return due;
     }

@@ -6,6 +6,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.UnknownLevelException;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
@@ -119,6 +120,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public long awakeNanos() {
+        return parts.threads().awakeNanos();
+    }
+
+    @Override
     public long wallMillis() {
         return System.currentTimeMillis();
     }
@@ -169,6 +175,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public void log(String message) {
+        parts.alarms().log(message);
+    }
+
+    @Override
     public void alarm(String message) {
         parts.alarms().raise(message);
     }
@@ -198,13 +209,13 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
-    public byte[] heartbeat(int to) {
-        return engine.failureDetector().heartbeat(to);
+    public byte[] heartbeat(int to, HeartbeatFormat format) {
+        return engine.failureDetector().heartbeat(to, format);
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer heartbeat) {
-        engine.failureDetector().heard(from, heartbeat);
+    public void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format) {
+        engine.failureDetector().heard(from, heartbeat, format);
     }
 
     @Override

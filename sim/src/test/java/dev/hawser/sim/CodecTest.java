@@ -1,5 +1,6 @@
 package dev.hawser.sim;
 
+import static dev.hawser.engine.liveness.HeartbeatFormat.VERSION_3;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -178,9 +179,10 @@ class CodecTest {
     @Test
     void aGarbledHeartbeatIsCountedOrHarmless() {
         Engine engine = new Samples().world.machine(2).boot().engine();
-        byte[] heartbeat = engine.failureDetector().heartbeat(1);
+        byte[] heartbeat = engine.failureDetector().heartbeat(1, VERSION_3);
         for (int round = 0; round < ROUNDS; round++) {
-            engine.failureDetector().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(heartbeat)));
+            engine.failureDetector().heard(new Peer(1, KeyRank.of(1, 2)), ByteBuffer.wrap(lies.garble(heartbeat)),
+                    VERSION_3);
             engine.step();
         }
         long malformed = engine.counters().rejections().total(Rejection.MALFORMED);

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * Release 0.1.0 spoke version 1 of each, and offered no name.
  */
 public enum Protocol {
-    CLIENT("hawser-client/2"), PEER("hawser-peer/2");
+    CLIENT("hawser-client/2"), PEER("hawser-peer/3", "hawser-peer/2");
 
     /** The newest first. A release that adds one keeps the one before, so that upgrades can roll. */
     @SuppressWarnings("ImmutableEnumChecker") // from List.of
@@ -23,9 +23,17 @@ public enum Protocol {
 
     /** Whether the handshake on this connection agreed on a version of this protocol. */
     public boolean isAgreedOn(Channel channel) {
+        return versions.contains(agreedOn(channel));
+    }
+
+    public boolean isNewestOn(Channel channel) {
+        return versions.get(0).equals(agreedOn(channel));
+    }
+
+    private static String agreedOn(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         String agreed = tls == null ? null : tls.applicationProtocol();
-        return agreed != null && versions.contains(agreed);
+        return agreed == null ? "" : agreed;
     }
 
     /** Follows the name of the other end, when {@link #isAgreedOn} is false. */

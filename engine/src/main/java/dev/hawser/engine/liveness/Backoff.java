@@ -1,34 +1,35 @@
 package dev.hawser.engine.liveness;
 
-import dev.hawser.engine.loop.Settings;
-import dev.hawser.engine.loop.Timeouts;
-
 /**
- * How long a node stands aside. A node that is in trouble only while it leads would take and shed its shards for ever,
- * so the time doubles with each relapse.
+ * Keeps a bad verdict standing for a while after its cause has gone. A node that is in trouble only while it leads
+ * would take and shed its shards for ever, so the time doubles with each relapse.
  */
 final class Backoff {
     private static final int MAX_DOUBLINGS = 7;
 
     private final long shortestNanos;
+    private NodeHealth held = NodeHealth.WELL;
     private long until;
     private int relapses = -1;
 
-    Backoff(Settings settings, long now) {
-        shortestNanos = new Timeouts(settings.failureNanos()).shortestBackoff();
+    Backoff(long shortestNanos, long now) {
+        this.shortestNanos = shortestNanos;
         until = now;
     }
 
-    /** Call it for as long as the trouble lasts. */
-    void startOrExtend(long now) {
-        if (!isActive(now)) {
-            boolean soon = now - until < shortestNanos << MAX_DOUBLINGS;
-            relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
+    /** Takes what is wrong now, or {@link NodeHealth#WELL}, and returns the verdict that stands. */
+    NodeHealth hold(NodeHealth found, long now) {
+        if (now - until >= 0) {
+            held = NodeHealth.WELL;
         }
-        until = now + (shortestNanos << relapses);
-    }
-
-    boolean isActive(long now) {
-        return now - until < 0;
+        if (found != NodeHealth.WELL && !found.outranks(held)) {
+            if (held == NodeHealth.WELL) {
+                boolean soon = now - until < shortestNanos << MAX_DOUBLINGS;
+                relapses = soon ? Math.min(relapses + 1, MAX_DOUBLINGS) : 0;
+            }
+            held = found;
+            until = now + (shortestNanos << relapses);
+        }
+        return held;
     }
 }

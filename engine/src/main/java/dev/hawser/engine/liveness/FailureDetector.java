@@ -4,7 +4,6 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.Shards;
-import dev.hawser.storage.Store;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -19,11 +18,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who is alive, from heartbeats that never wait behind entries. The public methods are for the liveness lane's thread.
- * The loop works from a view that it renews each tick, so one tick's replicas all see the same.
+ * Each node's {@link NodeHealth}, from heartbeats that never wait behind entries. The loop works from a view that it
+ * renews each tick, so one tick's replicas all see the same. Silence is timed on a clock that stops while this process
+ * is paused, so a pause accuses nobody, whether or not the others shared it.
  */
 public final class FailureDetector {
     private static final long LONGEST_DELAY_NANOS = 60_000_000_000L;
+    /** The two clocks are not read at one instant. */
+    private static final long CLOCK_NOISE_NANOS = 1_000_000;
 
     /** Told which replicas could see a difference in a new view. */
     public interface Affected {
@@ -32,25 +34,25 @@ public final class FailureDetector {
         void markAllDue();
     }
 
-    private record Heard(Heartbeat heartbeat, long at, Delays roundTrips, long usualRoundTrip) {}
+    /** {@code at} is by the ordinary clock, and {@code awakeAt} by the one that pauses stop. */
+    private record Heard(Heartbeat heartbeat, long at, long awakeAt, Delays roundTrips, long usualRoundTrip) {}
 
     private final Loop loop;
     private final long boot;
-    private final SlowNodeDetector slowNodeDetector;
+    private final SelfCheck selfCheck;
     private final ClientAccess clientAccess;
-    private final Delays latenesses = new Delays();
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final AtomicBoolean news = new AtomicBoolean();
 
     /** Recent heartbeats by node id. */
     private volatile @Nullable Heartbeat[] view = new Heartbeat[0];
     private volatile Heartbeat own;
-    private volatile long viewedAt;
+    private volatile long viewedAwakeAt;
     private volatile long directoryVersion;
-    private long excusedUntil;
+    private long viewedAt;
     private long heartbeatsStaleUntil;
-    private long congestedUntil;
-    private long sampledAt;
+    private long pausedNanos;
+    private long changes;
     private boolean congestion;
     private boolean swamped;
     private boolean anyDiskFull;
@@ -60,36 +62,36 @@ public final class FailureDetector {
         this.loop = loop;
         this.boot = boot;
         viewedAt = loop.now();
-        excusedUntil = viewedAt;
+        viewedAwakeAt = loop.platform.awakeNanos();
+        pausedNanos = loop.platform.nanos() - viewedAwakeAt;
         heartbeatsStaleUntil = viewedAt;
-        congestedUntil = viewedAt;
-        sampledAt = viewedAt;
-        slowNodeDetector = new SlowNodeDetector(loop.settings, viewedAt);
-        clientAccess = new ClientAccess(loop);
-        own = new Heartbeat(boot, true, false, false, false, false, 0, 0, 0, true, ProbeResult.NONE, 0, 0, 0,
-                Heartbeat.UNREACHABLE_HOPS, new BitSet());
+        selfCheck = new SelfCheck(loop);
+        clientAccess = new ClientAccess(loop.self());
+        own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, Heartbeat.UNREACHABLE_HOPS,
+                new BitSet());
     }
 
-    /** The heartbeat to send to a peer now. A stuck loop is not vouched for. */
-    public byte[] heartbeat(int to) {
+    /** The heartbeat to send to a peer now, from any thread. A stuck loop is not vouched for. */
+    public byte[] heartbeat(int to, HeartbeatFormat format) {
         long now = loop.platform.nanos();
+        long awake = loop.platform.awakeNanos();
         Heartbeat said = own;
-        boolean moving = now - viewedAt < loop.settings.failureNanos();
+        boolean moving = awake - viewedAwakeAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        return new Heartbeat(boot, said.healthy() && moving, said.diskFull(), clientAccess.standsAside(),
-                said.congested(), said.lagging(), said.delay(), said.lateness(), said.leadersWanted(),
-                isRecent(last, now) || of(to) != null,
-                clientAccess.foundAt(to), now, last == null ? 0 : last.heartbeat.sentAt() + (now - last.at),
-                directoryVersion, moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode();
+        return new Heartbeat(boot, moving ? said.condition() : said.condition().with(NodeHealth.LOOP_STUCK),
+                said.leadersWanted(), isRecent(last, awake) || of(to) != null, clientAccess.foundAt(to), now,
+                last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), directoryVersion,
+                moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode(format);
     }
 
-    public void heard(Peer from, ByteBuffer bytes) {
+    /** On the liveness lane's thread. */
+    public void heard(Peer from, ByteBuffer bytes, HeartbeatFormat format) {
         if (loop.directory.isRetired(from.node(), from.keyRank())) {
             loop.counters.rejections().count(from.node(), Rejection.RETIRED_KEY);
             return;
         }
         try {
-            Heartbeat heartbeat = Heartbeat.read(new WireReader(bytes), loop.directory.shardCount());
+            Heartbeat heartbeat = Heartbeat.read(new WireReader(bytes), format, loop.directory.shardCount());
             long now = loop.platform.nanos();
             Heard before = heard.get(from.node());
             Delays roundTrips = before == null ? new Delays() : before.roundTrips;
@@ -99,13 +101,17 @@ public final class FailureDetector {
             long usual = before != null && now - before.at < loop.timeouts.heartbeatBurst()
                     ? before.usualRoundTrip
                     : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
-            heard.put(from.node(), new Heard(heartbeat, now, roundTrips, usual));
-            if (before == null || before.heartbeat.healthy() != heartbeat.healthy()) {
+            heard.put(from.node(), new Heard(heartbeat, now, loop.platform.awakeNanos(), roundTrips, usual));
+            if (before == null || isUp(before.heartbeat) != isUp(heartbeat)) {
                 alert();
             }
         } catch (MalformedException e) {
             loop.counters.rejections().count(from.node(), Rejection.MALFORMED);
         }
+    }
+
+    private static boolean isUp(Heartbeat heartbeat) {
+        return heartbeat.condition().health().grade() != NodeHealth.Grade.DOWN;
     }
 
     /** The links to a node have closed, so failover need not wait for silence. */
@@ -134,41 +140,70 @@ public final class FailureDetector {
         return news.get() && news.getAndSet(false);
     }
 
-    private boolean isRecent(@Nullable Heard last, long now) {
-        return last != null && now - last.at < loop.settings.silenceNanos();
+    private boolean isRecent(@Nullable Heard last, long awake) {
+        return last != null && awake - last.awakeAt < loop.settings.silenceNanos();
     }
 
     /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
-    public void look(boolean healthy, boolean queueing, long syncWait, long late, int leadersWanted, BitSet led,
-            Affected affected) {
-        long now = loop.now();
-        if (now - viewedAt > loop.settings.silenceNanos() / 2) {
-            // This node was itself paused, so the silence says nothing yet about the others.
-            excusedUntil = now + loop.timeouts.graceAfterPause();
-        }
-        if (now - viewedAt > loop.settings.silenceNanos()) {
-            heartbeatsStaleUntil = now + loop.timeouts.staleAfterPause();
-        }
-        viewedAt = now;
+    public void look(Vitals vitals, int leadersWanted, BitSet led, Affected affected) {
+        long awake = loop.platform.awakeNanos();
+        long lost = loop.platform.nanos() - awake - pausedNanos;
+        long paused = lost < CLOCK_NOISE_NANOS ? 0 : lost;
+        pausedNanos += paused;
+        viewedAwakeAt = awake;
         @Nullable
         Heartbeat[] next = new Heartbeat[loop.directory.topology().nodes().size() + 1];
+        List<Heard> recent = new ArrayList<>();
         int hops = led.get(Shards.ordinal(Shards.DIRECTORY)) ? 0 : Heartbeat.UNREACHABLE_HOPS;
-        anyOverdue = false;
         for (Map.Entry<Integer, Heard> entry : heard.entrySet()) {
             int node = entry.getKey();
-            Heartbeat heartbeat = entry.getValue().heartbeat;
-            if (isRecent(entry.getValue(), now) || (now - excusedUntil < 0 && of(node) != null)) {
+            Heard last = entry.getValue();
+            if (isRecent(last, awake)) {
                 next = node < next.length ? next : Arrays.copyOf(next, node + 1);
-                next[node] = heartbeat;
-                anyOverdue |= now - entry.getValue().at > loop.settings.silenceNanos() * 3 / 4;
-                hops = heartbeat.hearsYou() ? Math.min(hops, heartbeat.directoryHops() + 1) : hops;
+                next[node] = last.heartbeat;
+                recent.add(last);
+                hops = last.heartbeat.hearsYou() ? Math.min(hops, last.heartbeat.directoryHops() + 1) : hops;
             }
         }
-        boolean lagging = isLagging(now, syncWait);
-        boolean diskFull = loop.store.health() == Store.Health.FULL;
-        boolean standsAside = clientAccess.review(next);
-        boolean changed = own.healthy() != healthy || own.diskFull() != diskFull || own.standsAside() != standsAside
-                || own.lagging() != lagging || own.leadersWanted() != leadersWanted || next.length != view.length;
+        anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > loop.settings.silenceNanos() * 3 / 4);
+        noteStaleness(recent);
+        List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
+        clientAccess.review(heartbeats);
+        Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
+                clientAccess.isUnreachable(), heartbeats.stream().map(Heartbeat::condition).toList());
+        Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0,
+                mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
+        if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
+            changes++;
+            affected.markAllDue();
+        }
+        view = next;
+        own = said;
+        congestion = condition.congested() || !peers(peer -> peer.condition().congested()).isEmpty();
+        anyDiskFull = condition.diskFull() || !peers(peer -> peer.condition().diskFull()).isEmpty();
+        swamped = !led.isEmpty() && writesPileUp(vitals.syncWait());
+    }
+
+    /** Trust expires by the ordinary clock, so it must not be renewed on a heartbeat that pauses have kept recent. */
+    private void noteStaleness(List<Heard> recent) {
+        long now = loop.now();
+        if (now - viewedAt > loop.settings.silenceNanos()) {
+            heartbeatsStaleUntil = now + loop.timeouts.staleAfterPause();
+        } else if (!mayBeStale() && recent.stream().anyMatch(last -> now - last.at > loop.settings.failureNanos())) {
+            heartbeatsStaleUntil = now + loop.timeouts.tick(false);
+        }
+        viewedAt = now;
+    }
+
+    /** A slow link is slow from both ends. The node at fault is the one that finds most of its links slow. */
+    private static long usualRoundTrip(List<Heard> links) {
+        return links.stream().mapToLong(Heard::usualRoundTrip).sorted().skip(Math.max(0, links.size() - 1) / 2)
+                .findFirst().orElse(0);
+    }
+
+    /** Stirs the shards whose leaders have changed, or returns true if the new view concerns them all. */
+    private boolean stir(@Nullable Heartbeat[] next, Affected affected) {
+        boolean changed = next.length != view.length;
         for (int node = 0; node < next.length && !changed; node++) {
             Heartbeat was = view[node];
             Heartbeat is = next[node];
@@ -179,19 +214,12 @@ public final class FailureDetector {
                 gainedOrLost.stream().forEach(bit -> affected.markDue(Shards.ofOrdinal(bit)));
             }
         }
-        if (changed) {
-            affected.markAllDue();
-        }
-        view = next;
-        if (queueing || slowNodeDetector.delay() > loop.settings.failureNanos()) {
-            congestedUntil = now + loop.settings.failureNanos();
-        }
-        own = new Heartbeat(boot, healthy, diskFull, standsAside, congestedUntil - now > 0, lagging,
-                slowNodeDetector.delay(), latenesses.add(late), leadersWanted, true, ProbeResult.NONE, 0, 0, 0,
-                mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
-        congestion = own.congested() || !peers(Heartbeat::congested).isEmpty();
-        anyDiskFull = diskFull || !peers(Heartbeat::diskFull).isEmpty();
-        swamped = !led.isEmpty() && writesPileUp(syncWait);
+        return changed;
+    }
+
+    /** Rises whenever a node's standing may have changed. */
+    public long changes() {
+        return changes;
     }
 
     /**
@@ -201,25 +229,15 @@ public final class FailureDetector {
     private boolean writesPileUp(long syncWait) {
         long backlog = loop.store.backlogBytes();
         long bound = loop.settings.queueBytes();
-        return swamped ? backlog > bound / 32 : backlog > bound / 2 && syncWait > loop.timeouts.slowSync();
+        return swamped ? backlog > bound / 32 : backlog > bound / 2 && syncWait > loop.timeouts.news();
     }
 
     /**
      * A commit does not wait for its leader's disk, until the queue of writes is full: the node then reads no frames,
-     * and so no acks. That comes sooner than {@link SlowNodeDetector} has it hand over.
+     * and so no acks. That comes sooner than {@link NodeHealth#SLOW_DISK} has it hand over.
      */
     public boolean isSwamped() {
         return swamped;
-    }
-
-    private boolean isLagging(long now, long syncWait) {
-        if (now - sampledAt >= loop.timeouts.delaySample()) {
-            sampledAt = now;
-            List<Heard> recent = heard.values().stream().filter(last -> isRecent(last, now)).toList();
-            slowNodeDetector.observe(recent.stream().mapToLong(Heard::usualRoundTrip).toArray(), syncWait,
-                    recent.stream().mapToLong(last -> last.heartbeat.delay()).toArray(), now);
-        }
-        return slowNodeDetector.isLagging(now);
     }
 
     /** A node's recent heartbeat, this node's own included, or null if it is silent. */
@@ -240,25 +258,39 @@ public final class FailureDetector {
         return heartbeat != null && heartbeat.hearsYou();
     }
 
+    /** The verdict on a node, this one included, as seen from here. */
+    public NodeHealth health(int node) {
+        Heartbeat heartbeat = of(node);
+        if (heartbeat == null) {
+            return heard.containsKey(node) ? NodeHealth.SILENT : NodeHealth.UNLINKED;
+        }
+        NodeHealth said = heartbeat.hearsYou() ? heartbeat.condition().health() : NodeHealth.DEAF;
+        // Otherwise each restart of a node with a wrong address would cost its shards three seconds.
+        return said == NodeHealth.WELL && node != loop.self() && clientAccess.foundAt(node) == ProbeResult.PENDING
+                ? NodeHealth.STARTING
+                : said;
+    }
+
+    /** Whether its verdict is anything but down. */
     public boolean healthy(int node) {
         Heartbeat heartbeat = of(node);
-        return heartbeat != null && heartbeat.hearsYou() && heartbeat.healthy();
+        return heartbeat != null && heartbeat.hearsYou() && isUp(heartbeat);
+    }
+
+    /** See {@link Condition#room}. */
+    public double room(int node) {
+        Heartbeat heartbeat = of(node);
+        return heartbeat == null ? Double.NaN : heartbeat.condition().room();
     }
 
     public boolean diskFull(int node) {
         Heartbeat heartbeat = of(node);
-        return heartbeat != null && heartbeat.diskFull();
+        return heartbeat != null && heartbeat.condition().diskFull();
     }
 
     /** Here or at a peer. It spares appends a look at each member. */
     public boolean anyDiskFull() {
         return anyDiskFull;
-    }
-
-    public boolean hasTimeToSpare(int node) {
-        Heartbeat heartbeat = of(node);
-        return heartbeat != null
-                && heartbeat.lateness() <= Math.max(loop.timeouts.punctual(), own.lateness());
     }
 
     /** The reachable peers whose heartbeats pass a test, in id order. */

@@ -15,7 +15,9 @@ public final class Counters {
         /** Appends that this node led to a commit. */
         APPENDS, DUPLICATES, READS, FEED_PAGES,
         /** Entries written to this node's log, as leader or follower. */
-        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, ELECTIONS_WON, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS,
+        ENTRIES_STORED, BYTES_STORED, FLUSHES, SEALS, FRAMES_SENT, CATCH_UP_BYTES_SENT, ENTRIES_REPAIRED, ALARMS,
+        /** Terms won: at the request of the leader before, or otherwise. */
+        HAND_OVERS_TAKEN, ELECTIONS_WON,
         /** Peers' frames dropped unread. */
         FRAMES_RATIONED,
         /** Charged to the {@link Budget}. */

@@ -11,6 +11,12 @@ public interface Platform {
     /** A monotonic clock, for timers only. */
     long nanos();
 
+    /**
+     * Like {@link #nanos}, but it stops once the whole process has been unable to run for 10 to 30 ms. It is for judging
+     * others' silence. No lease or expiry may use it. From any thread.
+     */
+    long awakeNanos();
+
     /** The time of day, which is recorded with events and never acted on. */
     long wallMillis();
 
@@ -45,6 +51,9 @@ public interface Platform {
 
     /** The directory copy has advanced: keys may have been issued or retired, and nodes removed. */
     void directoryChanged();
+
+    /** Writes a line to the node's log. */
+    void log(String message);
 
     /** Tells the operator of something that needs attention. */
     void alarm(String message);

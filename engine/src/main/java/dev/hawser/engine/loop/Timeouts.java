@@ -39,14 +39,14 @@ public record Timeouts(long failure) {
         return failure / 6;
     }
 
-    /** A sync that takes longer than this, under a backlog, means that the disk cannot keep up. */
-    public long slowSync() {
+    /** How long it takes to hear that a trouble which this node has just met has struck its peers too. */
+    public long news() {
         return failure / 2;
     }
 
-    /** After this node was paused, how long its peers' silence is excused. */
-    public long graceAfterPause() {
-        return failure / 3;
+    /** How long a disk that has stopped is waited for, if the peers' disks have stopped as well. */
+    public long sharedStall() {
+        return failure * 5;
     }
 
     /** After a long pause, how long the heartbeats that arrive may be ones that it held up. */

@@ -2,17 +2,17 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Backlog;
 import dev.hawser.consensus.Blocks;
+import dev.hawser.consensus.Elections;
 import dev.hawser.consensus.Host;
 import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
-import dev.hawser.engine.flow.CampaignWindow;
 import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.LeaderDemand;
-import dev.hawser.engine.liveness.ProbeResult;
+import dev.hawser.engine.liveness.Succession;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Linger;
@@ -38,17 +38,12 @@ import org.jspecify.annotations.Nullable;
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
     private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
-    /**
-     * A node that lags is handing its shards over, and their appends are slow until it has. Moving them all at once
-     * ends no sooner, and has a higher peak: journal/few-leaders.md.
-     */
-    private static final long LAGGING_BACKGROUND_CHANGE_NANOS = BACKGROUND_CHANGE_NANOS / 8;
     /** About what a move costs its leader besides the copy: four configurations, a checkpoint and a hand-over. */
     private static final long MOVE_NANOS = 8_000_000;
     private static final int BACKGROUND_CHANGES_AT_ONCE = 16;
 
     public final LeaderDemand leaderDemand;
-    final CampaignWindow campaigns;
+    public final Succession succession;
     final ConcurrencyLimit concurrencyLimit;
 
     private final Loop loop;
@@ -81,7 +76,7 @@ public final class ReplicaHost implements Host, Peers {
             return shard == null ? null : shard.replica;
         });
         flusher.flushWith(blocks);
-        campaigns = new CampaignWindow(timing.patience() / 2);
+        succession = new Succession(loop, failureDetector);
     }
 
     public void remember(Vouch vouch) {
@@ -221,8 +216,8 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean mayStand(boolean preferred) {
-        return campaigns.take(preferred, loop.now());
+    public Elections elections() {
+        return succession;
     }
 
     @Override
@@ -230,8 +225,7 @@ public final class ReplicaHost implements Host, Peers {
         long waited = Math.min(loop.now() - nextBackgroundChangeAt,
                 BACKGROUND_CHANGES_AT_ONCE * BACKGROUND_CHANGE_NANOS);
         if (waited >= 0) {
-            nextBackgroundChangeAt = loop.now() - waited
-                    + (prompt(self()) ? BACKGROUND_CHANGE_NANOS : LAGGING_BACKGROUND_CHANGE_NANOS);
+            nextBackgroundChangeAt = loop.now() - waited + BACKGROUND_CHANGE_NANOS;
         }
         return waited >= 0;
     }
@@ -260,37 +254,10 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public boolean serving(int node) {
-        Heartbeat heartbeat = failureDetector.of(node);
-        return heartbeat != null && !heartbeat.diskFull() && !heartbeat.standsAside() && failureDetector.healthy(node);
-    }
-
-    @Override
-    public boolean probePending(int node) {
-        return failureDetector.clientAccess().foundAt(node) == ProbeResult.PENDING;
-    }
-
-    @Override
-    public boolean prompt(int node) {
-        Heartbeat heartbeat = failureDetector.of(node);
-        return heartbeat != null && !heartbeat.lagging() && serving(node);
-    }
-
-    @Override
     public boolean keepsUp(int node) {
         Heartbeat heartbeat = failureDetector.of(node);
-        return heartbeat != null && !heartbeat.congested() && !heartbeat.diskFull() && failureDetector.healthy(node);
-    }
-
-    @Override
-    public boolean hasTimeToSpare(int node) {
-        return failureDetector.hasTimeToSpare(node);
-    }
-
-    @Override
-    public int leadersWanted(int node) {
-        Heartbeat heartbeat = failureDetector.of(node);
-        return heartbeat == null ? 0 : heartbeat.leadersWanted();
+        return heartbeat != null && !heartbeat.condition().congested() && !diskFull(node)
+                && failureDetector.healthy(node);
     }
 
     @Override

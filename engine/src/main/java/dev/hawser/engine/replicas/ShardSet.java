@@ -5,7 +5,6 @@ import dev.hawser.api.Reply;
 import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.liveness.FailureDetector;
-import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.peer.gate.Rejection;
@@ -137,10 +136,6 @@ public final class ShardSet {
 
     void leadershipChanged(int id, boolean leads) {
         led.set(Shards.ordinal(id), leads);
-        if (leads) {
-            loop.counters.add(Counters.Kind.ELECTIONS_WON, 1);
-            host.campaigns.won();
-        }
     }
 
     /** A copy that is safe to hand to another thread. */

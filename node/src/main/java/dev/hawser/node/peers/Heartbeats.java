@@ -25,7 +25,7 @@ final class Heartbeats {
     void send(PeerState state) {
         Link data = state.data;
         if (data != null && state.heartbeat != null && state.heartbeat.hasRoom()) {
-            byte[] heartbeat = host.heartbeat(state.node);
+            byte[] heartbeat = host.heartbeat(state.node, state.heartbeat.heartbeatFormat);
             boolean wanted = state.address != null;
             long serial = data.serial;
             long frames = data.framesSent();
@@ -43,7 +43,7 @@ final class Heartbeats {
         Link data = state.data;
         if (data != null) {
             state.framesOwed = data.serial == serial && frames > data.framesReceived();
-            host.heard(link.peer, frame);
+            host.heard(link.peer, frame, link.heartbeatFormat);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.node.peers;
 
+import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.transport.Refusal;
 import java.nio.ByteBuffer;
@@ -18,9 +19,9 @@ public interface LinkHost {
     /** A link has room again, or has been paused for the backlog. */
     void wake();
 
-    byte[] heartbeat(int to);
+    byte[] heartbeat(int to, HeartbeatFormat format);
 
-    void heard(Peer from, ByteBuffer heartbeat);
+    void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format);
 
     void lost(int node);
 

@@ -30,6 +30,7 @@ public final class NodeThreads implements AutoCloseable {
     private final FairExecutor bulkInTurns;
     private final ExecutorService keys = pool("hawser-keys", 1);
     private final CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
+    private final PauseMeter pauseMeter = new PauseMeter();
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
     private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
@@ -46,6 +47,7 @@ public final class NodeThreads implements AutoCloseable {
         bulkInTurns = new FairExecutor(bulk, bulkThreads);
         var _ = heartbeats.scheduleWithFixedDelay(() -> cpuMeter.sample(System.nanoTime()), 0, CpuMeter.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
+        var _ = heartbeats.scheduleWithFixedDelay(pauseMeter::beat, 0, PauseMeter.PERIOD_NANOS, TimeUnit.NANOSECONDS);
     }
 
     /** For a node that has the process to itself. */
@@ -76,6 +78,10 @@ public final class NodeThreads implements AutoCloseable {
 
     public MachineLoad machineLoad() {
         return cpuMeter.load();
+    }
+
+    public long awakeNanos() {
+        return pauseMeter.awakeNanos();
     }
 
     public EventLoop engine() {

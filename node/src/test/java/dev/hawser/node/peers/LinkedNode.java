@@ -1,5 +1,6 @@
 package dev.hawser.node.peers;
 
+import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.KeyRing;
@@ -84,12 +85,12 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
-    public byte[] heartbeat(int to) {
+    public byte[] heartbeat(int to, HeartbeatFormat format) {
         return new byte[]{(byte) to};
     }
 
     @Override
-    public void heard(Peer from, ByteBuffer heartbeat) {
+    public void heard(Peer from, ByteBuffer heartbeat, HeartbeatFormat format) {
         if (heartbeat.remaining() == 1 && heartbeat.get() == id
                 && Thread.currentThread().getName().startsWith("test-pulse")) {
             heartbeatsHeard.incrementAndGet();

@@ -31,6 +31,8 @@ public final class Boot implements Platform {
     private static final long NEVER = Long.MAX_VALUE;
     /** A loop that asks for this many turns in a row without a rest is spinning. */
     private static final int MAX_RESTLESS_TURNS = 20_000;
+    /** How much of a pause a server's clock misses, on average. */
+    private static final long UNNOTICED_PAUSE = 20 * MILLI;
 
     public final Machine machine;
     /** This end of each link, by peer. */
@@ -44,12 +46,15 @@ public final class Boot implements Platform {
     private final double clockRate;
     private final List<Runnable> whilePaused = new ArrayList<>();
     private final List<String> alarms = new ArrayList<>();
+    private final List<String> log = new ArrayList<>();
     private @Nullable Engine engine;
     private @Nullable WatchedStore store;
     private long stepAt = NEVER;
     private long stepsAsked;
     private int restlessTurns;
     private boolean paused;
+    private long pausedAt;
+    private long pausedNanos;
     private boolean ended;
 
     Boot(World world, Machine machine, String name) {
@@ -108,10 +113,16 @@ public final class Boot implements Platform {
         return alarms;
     }
 
+    public List<String> logged() {
+        return log;
+    }
+
     /** Freezes every thread of the process. Its clock goes on. */
     public void pause(boolean pause) {
         if (pause != paused) {
             world.trace(() -> this + (pause ? " is paused" : " resumes"));
+            pausedNanos += pause ? 0 : Math.max(0, nanos() - pausedAt - UNNOTICED_PAUSE);
+            pausedAt = nanos();
             paused = pause;
             // Its threads wake in any order.
             whilePaused.forEach(task -> later(dice.nextLong(MILLI), task));
@@ -188,6 +199,11 @@ public final class Boot implements Platform {
     }
 
     @Override
+    public long awakeNanos() {
+        return nanos() - pausedNanos;
+    }
+
+    @Override
     public long wallMillis() {
         return 1_800_000_000_000L + (long) (world.scheduler.now() * clockRate) / MILLI;
     }
@@ -241,6 +257,12 @@ public final class Boot implements Platform {
             later(world.vary(2 * world.shape.syncNanos()),
                     () -> machine.install(world.keys.signer(node(), issued.rank())));
         }
+    }
+
+    @Override
+    public void log(String message) {
+        world.trace(() -> this + " logs: " + message);
+        log.add(message);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.engine.liveness.HeartbeatFormat.VERSION_3;
 import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -78,11 +79,12 @@ class CutOffTest {
         Stage.play(1, SHAPE, s -> {
             String token = s.commit().token();
             s.settle();
-            byte[] allIsWell = s.d.boot().engine().failureDetector().heartbeat(s.e.node);
+            byte[] allIsWell = s.d.boot().engine().failureDetector().heartbeat(s.e.node, VERSION_3);
             s.isolate(s.e);
             s.operator.revokeCredential(s.key);
             for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
-                s.e.boot().engine().failureDetector().heard(Stage.peer(s.d.signer()), ByteBuffer.wrap(allIsWell));
+                s.e.boot().engine().failureDetector().heard(Stage.peer(s.d.signer()), ByteBuffer.wrap(allIsWell),
+                        VERSION_3);
                 s.run(50 * MILLI);
             }
             assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
@@ -101,12 +103,13 @@ class CutOffTest {
                     .sorted(Comparator.comparing(node -> s.replica(node) != null)).limit(2).toList();
             s.assume(s.replica(liars.getFirst()) == null);
             Map<Machine, byte[]> allIsWell = new LinkedHashMap<>();
-            liars.forEach(liar -> allIsWell.put(liar, liar.boot().engine().failureDetector().heartbeat(victim.node)));
+            liars.forEach(liar -> allIsWell.put(liar,
+                    liar.boot().engine().failureDetector().heartbeat(victim.node, VERSION_3)));
             s.isolate(victim);
             s.operator.revokeCredential(s.key);
             for (int i = 0; i < 2 * GRACE / (50 * MILLI); i++) {
                 allIsWell.forEach((liar, heartbeat) -> victim.boot().engine().failureDetector()
-                        .heard(Stage.peer(liar.signer()), ByteBuffer.wrap(heartbeat)));
+                        .heard(Stage.peer(liar.signer()), ByteBuffer.wrap(heartbeat), VERSION_3));
                 s.run(50 * MILLI);
             }
             assertTrue(victim.boot().engine().isCurrent());

@@ -1,0 +1,65 @@
+package dev.hawser.consensus;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out a leader's transfer to another member. The node decides when and to whom. The leader takes no proposals
+ * until all that it has proposed is committed and at the successor, so no outcome is unknown and that log can win.
+ */
+public final class HandOver {
+    private final Replica replica;
+    private final Leader leader;
+    private final Host host;
+    /** Of the election, or the last attempt. */
+    private long triedAt;
+    private boolean urgent;
+
+    HandOver(Replica replica, Leader leader) {
+        this.replica = replica;
+        this.leader = leader;
+        host = replica.host;
+        triedAt = host.now();
+    }
+
+    /** Null unless the replica leads, takes proposals, and has no change of configuration in flight. */
+    public static @Nullable HandOver of(Replica replica) {
+        return replica.role() instanceof Leader leader && leader.takesProposals()
+                && replica.log.configurationIsCommitted() ? leader.handOver : null;
+    }
+
+    /**
+     * Whether a member is fit to take over, and the shard has been still for long enough.
+     *
+     * @param mustGo whether this node should not be leading. Otherwise the transfer has to be nearly free: the member
+     *     gets entries as they are sealed, so that the shard does not wait for its turn in a catch-up.
+     */
+    public boolean isOpenTo(int node, boolean mustGo) {
+        Progress progress = leader.progress(node);
+        if (progress == null || !progress.isFit()) {
+            return false;
+        }
+        long still = host.now() - triedAt;
+        return mustGo
+                ? still >= host.timing().failure()
+                : still >= host.timing().patience() && progress.isStreaming() && !ConfChangeSchedule.isMoving(replica);
+    }
+
+    /** With {@code insist}, the leader resigns even if what is in flight does not commit soon. */
+    public void start(int successor, boolean insist) {
+        triedAt = host.now();
+        urgent = insist;
+        leader.startHandOver(successor);
+    }
+
+    /** Call at each tick while it waits for the successor. */
+    void tick(int successor) {
+        if (host.now() - triedAt <= host.timing().retry()) {
+            return;
+        }
+        if (urgent) {
+            leader.resign(successor);
+        } else {
+            leader.giveUpHandOver();
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package dev.hawser.engine.liveness;
+
+/**
+ * What a node says of itself: its verdict, and the figures by which its peers judge themselves against it.
+ *
+ * @param diskFull whether its disk has room only for the directory and elections, whatever else is wrong
+ * @param diskWaiting whether its disk has had work for a while, and finished none
+ * @param congested whether work has lately been queueing
+ * @param delay the nanoseconds that its links, its disk or its pauses would add to an append
+ * @param lateness the nanoseconds by which its loop often misses its timers
+ * @param room the share of its cores' time that is idle, less that which is stolen: -1 to 1, or NaN if it does not say
+ */
+public record Condition(NodeHealth health, boolean diskFull, boolean diskWaiting, boolean congested, long delay,
+        long lateness, double room) {
+    static final Condition AT_START = new Condition(NodeHealth.STARTING, false, false, false, 0, 0, 0);
+
+    Condition with(NodeHealth verdict) {
+        return new Condition(verdict, diskFull, diskWaiting, congested, delay, lateness, room);
+    }
+}

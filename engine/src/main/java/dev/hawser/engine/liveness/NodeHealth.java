@@ -1,0 +1,85 @@
+package dev.hawser.engine.liveness;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The one verdict on a node: what it is fit for, and why. A node judges itself ({@link SelfCheck}) and says so in its
+ * heartbeats; its peers add only what it cannot see. It steers timers and hand-overs, and proves nothing.
+ */
+public enum NodeHealth {
+    // Heartbeats carry the ordinal.
+    UNLINKED(Standing.DOWN, "its links are closed"), //
+    SILENT(Standing.DOWN, "its heartbeats have stopped"), //
+    DEAF(Standing.DOWN, "it does not hear this node"), //
+    LOOP_STUCK(Standing.DOWN, "its engine has stopped turning"), //
+    DISK_STUCK(Standing.DOWN, "its disk has stopped or failed"), //
+    DISK_FULL(Standing.CANNOT_SERVE, "its disk is full"), //
+    CLIENT_PORT(Standing.CANNOT_SERVE, "its client port does not answer"), //
+    FAILED_REQUEST(Standing.CANNOT_SERVE, "a request met an unexpected error"), //
+    SLOW_LINKS(Standing.SLOW, "its round trips are far longer than its peers'"), //
+    SLOW_DISK(Standing.SLOW, "its syncs are far slower than its peers'"), //
+    PAUSES(Standing.SLOW, "its process keeps being paused"), //
+    BUSY(Standing.BUSY, "its cores have less time to spare than its peers'"), //
+    BEHIND(Standing.ABLE, "work is queueing, or its timers run late"), //
+    STARTING(Standing.ABLE, "it has just started"), //
+    WELL(Standing.ABLE, "");
+
+    static final List<NodeHealth> ALL = List.of(values());
+
+    /** What a node is fit for, worst first. */
+    public enum Grade {
+        DOWN,
+        /** It hands over what it leads, if a member is better placed. */
+        FOLLOWS_ONLY,
+        /** It is elected when a leader fails, but its own shards do not yet return to it. */
+        MAY_LEAD, PREFERRED;
+
+        public String code() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The order of succession, worst first. It leaves out what comes and goes too fast for members to agree on. */
+    public enum Standing {
+        DOWN, CANNOT_SERVE, SLOW, BUSY, ABLE
+    }
+
+    private final Standing standing;
+    private final String reason;
+
+    NodeHealth(Standing standing, String reason) {
+        this.standing = standing;
+        this.reason = reason;
+    }
+
+    public Grade grade() {
+        return switch (standing) {
+            case DOWN -> Grade.DOWN;
+            case CANNOT_SERVE, SLOW -> Grade.FOLLOWS_ONLY;
+            case BUSY, ABLE -> this == WELL ? Grade.PREFERRED : Grade.MAY_LEAD;
+        };
+    }
+
+    public Standing standing() {
+        return standing;
+    }
+
+    public boolean isAtLeast(Grade least) {
+        return grade().compareTo(least) >= 0;
+    }
+
+    public boolean outranks(NodeHealth other) {
+        return standing.compareTo(other.standing) > 0;
+    }
+
+    /** Empty if the node is well. */
+    public String reason() {
+        return reason;
+    }
+
+    /** Such as "follows only: its disk is full". */
+    public String describe() {
+        return grade().code().replace('_', ' ') + (reason.isEmpty() ? "" : ": " + reason);
+    }
+}

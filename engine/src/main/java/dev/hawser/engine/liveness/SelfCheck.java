@@ -1,0 +1,149 @@
+package dev.hawser.engine.liveness;
+
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.engine.loop.Timeouts;
+import dev.hawser.storage.Store;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * Reaches this node's {@link NodeHealth}. Slow, busy and late are judged against the peers' own figures, so what all
+ * share counts against none. journal/node-health.md has the measurements.
+ */
+public final class SelfCheck {
+    /** The time over which a node's room is averaged, and so in which a change of load shows in it. */
+    public static final long ROOM_MEMORY_NANOS = 2_000_000_000;
+    /** With less room than this, appends begin to queue for the cores. */
+    public static final double TIGHT_ROOM = 0.25;
+    /** How far a node's room must be below its peers' mean for it to be busy. Readings wander by half of this. */
+    private static final double BUSY_MARGIN = 0.1;
+    private static final int TIMES_SLOWER = 4;
+    /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
+    private static final int DISK_DISCOUNT = 10;
+
+    private final Loop loop;
+    private final Timeouts timeouts;
+    private final long startedAt;
+    /** A hand-over holds up a shard for about eight flushes, so it cannot pay for a shorter delay. */
+    private final long harmless;
+    private final Backoff backoff;
+    private final Pauses pauses;
+    private final Delays syncs = new Delays();
+    private final Delays latenesses = new Delays();
+    private long checkedAt;
+    private long sampledAt;
+    private long keptUpAt;
+    private long congestedUntil;
+    private long roundTrip;
+    private long syncDelay;
+    private long diskStill;
+    private double room;
+    private NodeHealth logged = NodeHealth.STARTING;
+
+    SelfCheck(Loop loop) {
+        this.loop = loop;
+        timeouts = loop.timeouts;
+        startedAt = loop.now();
+        harmless = Math.max(timeouts.failure() / 60, 8 * 1000 * loop.settings.maxLingerMicros());
+        backoff = new Backoff(timeouts.shortestBackoff(), startedAt);
+        pauses = new Pauses(timeouts.failure());
+        checkedAt = startedAt;
+        sampledAt = startedAt;
+        keptUpAt = startedAt;
+        congestedUntil = startedAt;
+    }
+
+    /**
+     * Call at each tick.
+     *
+     * @param paused the nanoseconds since the last call for which the process was paused
+     * @param usualRoundTrip gives that of the median link
+     */
+    Condition check(Vitals vitals, long paused, LongSupplier usualRoundTrip, boolean portUnreachable,
+            List<Condition> peers) {
+        long now = loop.now();
+        measure(vitals, paused, usualRoundTrip, peers);
+        // A pause is noticed only after its first 10 to 30 ms.
+        long pause = 2 * pauses.add(paused, now);
+        long delay = Math.max(pause, Math.max(roundTrip, syncDelay));
+        long lateness = latenesses.add(vitals.late());
+        if (vitals.isQueueing(timeouts) || delay > timeouts.failure()) {
+            congestedUntil = now + timeouts.failure();
+        }
+        boolean congested = congestedUntil - now > 0;
+        NodeHealth health = backoff.hold(reasonToShed(delay, portUnreachable, peers), now);
+        Store.Health disk = loop.store.health();
+        if (disk == Store.Health.FAILED || diskStill >= timeouts.failure()) {
+            health = NodeHealth.DISK_STUCK;
+        } else if (disk == Store.Health.FULL) {
+            health = NodeHealth.DISK_FULL;
+        } else if (health == NodeHealth.WELL && now - startedAt < timeouts.shortestBackoff()) {
+            health = NodeHealth.STARTING;
+        } else if (health == NodeHealth.WELL && (congested || isLate(lateness, peers))) {
+            health = NodeHealth.BEHIND;
+        }
+        Condition own = new Condition(health, disk == Store.Health.FULL, vitals.diskStill() > timeouts.queueing(),
+                congested, delay, lateness, room);
+        logChange(own);
+        return own;
+    }
+
+    private void measure(Vitals vitals, long paused, LongSupplier usualRoundTrip, List<Condition> peers) {
+        long now = loop.now();
+        long elapsed = now - checkedAt;
+        checkedAt = now;
+        MachineLoad load = loop.platform.machineLoad();
+        room += (load.idle() - load.stolen() - room)
+                * Math.min(1, (elapsed + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
+        // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
+        boolean shared = vitals.diskStill() < timeouts.sharedStall()
+                && 2 * peers.stream().filter(Condition::diskWaiting).count() >= Math.max(1, peers.size());
+        diskStill = Math.min(vitals.diskStill(), shared ? timeouts.news() : diskStill + elapsed - paused);
+        if (now - sampledAt >= timeouts.delaySample()) {
+            sampledAt = now;
+            roundTrip = usualRoundTrip.getAsLong();
+            syncDelay = syncs.add(vitals.syncWait()) / DISK_DISCOUNT;
+        }
+    }
+
+    /** The worst reason to give shards away, or {@link NodeHealth#WELL}. */
+    private NodeHealth reasonToShed(long delay, boolean portUnreachable, List<Condition> peers) {
+        long now = loop.now();
+        if (delay <= harmless || peers.isEmpty()
+                || delay / TIMES_SLOWER <= median(peers.stream().mapToLong(Condition::delay))) {
+            keptUpAt = now;
+        }
+        if (loop.takeFailedRequest() || portUnreachable) {
+            return portUnreachable ? NodeHealth.CLIENT_PORT : NodeHealth.FAILED_REQUEST;
+        }
+        // When all slow down together, each knows its own delay before it hears of the others'.
+        if (now - keptUpAt > timeouts.news()) {
+            return delay == roundTrip
+                    ? NodeHealth.SLOW_LINKS
+                    : delay == syncDelay ? NodeHealth.SLOW_DISK : NodeHealth.PAUSES;
+        }
+        double usualRoom = peers.stream().mapToDouble(Condition::room).average().orElse(Double.NaN);
+        return room < TIGHT_ROOM && room < usualRoom - BUSY_MARGIN ? NodeHealth.BUSY : NodeHealth.WELL;
+    }
+
+    /** As a node is that compiles its code and catches up at once. The work of leading would swamp it. */
+    private boolean isLate(long lateness, List<Condition> peers) {
+        return lateness > timeouts.punctual() && lateness / 2 > median(peers.stream().mapToLong(Condition::lateness));
+    }
+
+    private static long median(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
+    private void logChange(Condition own) {
+        NodeHealth health = own.health();
+        if (health.standing() != logged.standing()) {
+            logged = health;
+            loop.platform.log("health: " + health.describe() + " (room " + Math.round(100 * own.room()) + "%, delay "
+                    + own.delay() / 1_000_000 + " ms)");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Reply;
+import dev.hawser.engine.liveness.NodeHealth;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The verdict on a node, and what it does to leadership. The bounds are in simulated time. */
+class HealthTest {
+    private static final int SHARDS = 20;
+
+    private static NodeHealth health(Machine judge, Machine of) {
+        return judge.boot().engine().failureDetector().health(of.node);
+    }
+
+    private static long terms(Stage s) {
+        return s.world.timesReached(Landmark.ELECTION);
+    }
+
+    private static long count(Stage s, Counters.Kind kind) {
+        return s.nodes.stream().filter(node -> node.boot() != null)
+                .mapToLong(node -> node.boot().engine().counters().get(kind)).sum();
+    }
+
+    private static boolean leadsAny(Machine node) {
+        return IntStream.range(0, SHARDS).anyMatch(node.boot()::leads);
+    }
+
+    private static boolean logged(Machine node, String text) {
+        return node.boot().logged().stream().anyMatch(line -> line.contains(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 550, 1500, 10_000})
+    void aPauseThatAllShareMovesNoShard(int millis) {
+        Stage.play(5, SHARDS, s -> {
+            s.run(5 * SECOND);
+            long before = terms(s);
+            for (int round = 0; round < 3; round++) {
+                // The pause finds a sync under way.
+                s.nodes.forEach(node -> node.stallDisk(true));
+                Call append = s.send(s.a, s.newAppend());
+                s.run(5 * MILLI);
+                for (Machine node : s.world.dice.shuffled(s.nodes)) {
+                    node.boot().pause(true);
+                    s.run(s.world.dice.nextLong(20 * MILLI));
+                }
+                s.run(millis * MILLI);
+                for (Machine node : s.world.dice.shuffled(s.nodes)) {
+                    node.boot().pause(false);
+                    s.run(s.world.dice.nextLong(20 * MILLI));
+                    node.stallDisk(false);
+                }
+                assertInstanceOf(Reply.Appended.class, s.await(append));
+                s.run(3 * SECOND);
+            }
+            assertEquals(before, terms(s));
+        });
+    }
+
+    @Test
+    void aStallThatAllDisksShareMovesNoShard() {
+        Stage.play(5, SHARDS, s -> {
+            s.run(5 * SECOND);
+            long before = terms(s);
+            s.nodes.forEach(node -> node.stallDisk(true));
+            Call append = s.send(s.a, s.newAppend());
+            s.run(1500 * MILLI);
+            for (Machine node : s.allBut(s.a)) {
+                node.stallDisk(false);
+                s.run(20 * MILLI);
+            }
+            s.a.stallDisk(false);
+            assertInstanceOf(Reply.Appended.class, s.await(append));
+            s.run(5 * SECOND);
+            assertEquals(before, terms(s));
+        });
+    }
+
+    @Test
+    void aLeaderThatKeepsBeingPausedHandsOverWithinASecond() {
+        Stage.play(5, SHARDS, s -> {
+            s.run(5 * SECOND);
+            long elections = count(s, Counters.Kind.ELECTIONS_WON);
+            // The simulator drops heartbeats to a paused node, so the pauses must not keep step with them.
+            for (int i = 0; i < 10; i++) {
+                s.a.boot().pause(true);
+                s.run(50 * MILLI);
+                s.a.boot().pause(false);
+                s.run(40 * MILLI);
+            }
+            assertFalse(leadsAny(s.a));
+            assertEquals(NodeHealth.PAUSES, health(s.b, s.a));
+            assertTrue(logged(s.a, "health: follows only: its process keeps being paused"));
+
+            s.until("A leads again", () -> s.replica(s.a).takesProposals());
+            assertEquals(elections, count(s, Counters.Kind.ELECTIONS_WON));
+            assertTrue(count(s, Counters.Kind.HAND_OVERS_TAKEN) > SHARDS / 5);
+        });
+    }
+
+    @Test
+    void theLogSaysWhyEachElectionBegan() {
+        Stage.play(s -> {
+            s.a.boot().pause(true);
+            s.leader(s.allBut(s.a));
+            s.run(2 * SECOND);
+            assertTrue(logged(s.b, "node " + s.a.node + " is down: its heartbeats have stopped"));
+            s.b.kill();
+            s.leader(s.allBut(s.a, s.b));
+            s.run(2 * SECOND);
+            assertTrue(logged(s.c, "node " + s.b.node + " is down: its links are closed"));
+        });
+    }
+}
