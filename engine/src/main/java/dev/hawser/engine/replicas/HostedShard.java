@@ -205,10 +205,6 @@ public final class HostedShard implements Observer {
             return set.misrouted(id);
         }
         String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
-        if (trouble.isEmpty() && currency.isInDoubt()) {
-            return Reply.Failure.of(ErrorCode.BEHIND, "node " + loop.self() + " cannot show that its replica of "
-                    + ReplicaDiagnosis.name(id) + " is current: it has fallen behind, or a majority is slow");
-        }
         return new Reply.Failure(ErrorCode.UNAVAILABLE,
                 trouble.isEmpty() ? ReplicaDiagnosis.name(id) + " did not hear from a majority in time" : trouble,
                 otherLeader(), 0);

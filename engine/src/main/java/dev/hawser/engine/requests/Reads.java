@@ -43,7 +43,7 @@ final class Reads {
         Runnable serve = () -> offload(shard, pending,
                 () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
         if (own == null) {
-            loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), serve));
+            loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), serve, shard::refusal));
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
             Pages.serve(shard, set, pending, () -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
@@ -162,12 +162,21 @@ final class Reads {
     /** A replica that has just failed to prove itself will most likely fail again, so its readers soon go elsewhere. */
     private void prove(FeedRead read, Runnable then) {
         afterQuorumRead(read.shard, read.pending,
-                read.shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request(), then);
+                read.shard.currency.isInDoubt() ? loop.timeouts.queueing() : loop.timeouts.request(), then,
+                () -> unproven(read.shard));
     }
 
-    private void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve) {
+    private Reply.Failure unproven(HostedShard shard) {
+        return shard.isAnswering() && shard.replica.isLed()
+                ? Reply.Failure.of(ErrorCode.BEHIND, "node " + loop.self() + " cannot show that its replica of shard "
+                        + shard.id + " is current: it has fallen behind, or a majority is slow")
+                : shard.refusal();
+    }
+
+    private void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,
+            Supplier<Reply.Failure> late) {
         if (shard.isAnswering() && shard.replica.reachesMajority()) {
-            shard.awaitQuorumRead(loop.now() + patience, serve, () -> pending.answer(shard.refusal()));
+            shard.awaitQuorumRead(loop.now() + patience, serve, () -> pending.answer(late.get()));
         } else {
             pending.answer(shard.refusal());
         }
