@@ -8,6 +8,7 @@ import dev.hawser.directory.Build;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -29,7 +30,12 @@ public final class Main {
     public static void main(String[] args) {
         HeadStart.of(args.length > 0 ? args[0] : "");
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        System.exit(run(new Terminal(System.in, out, System.err, true), args));
+        Terminal terminal = new Terminal(System.in, out, System.err, true);
+        try {
+            System.exit(run(terminal, Arguments.exact(args)));
+        } catch (IOException | CliException e) {
+            System.exit(Errors.report(e, terminal, List.of(args).contains("--json")));
+        }
     }
 
     /** Runs one command in this process, and returns its exit code. */

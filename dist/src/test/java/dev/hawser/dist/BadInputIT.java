@@ -56,6 +56,21 @@ class BadInputIT {
         hawser.killClusters();
     }
 
+    @Test
+    void argumentsAreUtf8InAnyLocale() throws Exception {
+        for (String locale : List.of("C", "C.UTF-8", "de_DE.ISO-8859-1")) {
+            for (String words : List.of("append acme $'M\\xfcller'", "append acme s --id $'pay-\\xe4'",
+                    "append acme s --metadata $'{\"by\": \"Zo\\xeb\"}'", "tenant create $'\\xed\\xa0\\x80'")) {
+                hawser.shell("env LC_ALL=" + locale + " hawser " + words, new byte[]{'1'}).fails(2, "is not UTF-8");
+            }
+        }
+        // The character that stands for bad bytes is itself good text, and an empty argument keeps its place.
+        hawser.pipe("1", "append", "acme", "M\uFFFDller", "--type", "").ok();
+        try (HawserClient client = cluster.connect()) {
+            assertEquals(1, client.read("acme", "M\uFFFDller", ReadOptions.forward()).events().size());
+        }
+    }
+
     /** Node 3's configuration with one line replaced. */
     private static String configWith(String name, String line) throws IOException {
         Path config = cluster.node(3).config();
