@@ -6,10 +6,17 @@ import { controlRoster, genesis as readGenesis } from './structures.mjs';
 const DIRECTORY = -1n;
 const KEY_EPOCH_BITS = 24n;
 const MAX_PATH = 24;
+const FIELD = (1n << 255n) - 19n;
+const SMALL_ORDER = [0n, 1n, 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n];
 
-function isSignature(signature, key, digest) {
+function isWeak(key) {
+  const y = BigInt.asUintN(255, BigInt(`0x${Buffer.from(key).reverse().toString('hex')}`));
+  return y >= FIELD || SMALL_ORDER.includes(y) || SMALL_ORDER.includes(FIELD - y);
+}
+
+export function isSignature(signature, key, digest) {
   const jwk = { kty: 'OKP', crv: 'Ed25519', x: key.toString('base64url') };
-  return verify(null, digest, createPublicKey({ format: 'jwk', key: jwk }), signature);
+  return !isWeak(key) && verify(null, digest, createPublicKey({ format: 'jwk', key: jwk }), signature);
 }
 
 /** What is known of a cluster once grounds have been verified. The constructor throws if they do not hold. */

@@ -8,6 +8,10 @@ import java.security.PublicKey;
 
 /** The public halves of a node's two keys: Ed25519 for seals, and P-256 for TLS. */
 public record PublicKeys(VerifyingKey signing, PublicKey tls) {
+    public PublicKeys {
+        WireReader.require(!signing.isWeak(), "the signing key is one with which anyone can sign");
+    }
+
     public byte[] encode() {
         return signing.write(new WireWriter()).bytes(tls.getEncoded()).toBytes();
     }
