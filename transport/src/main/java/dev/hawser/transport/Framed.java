@@ -123,6 +123,11 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         return channel.isActive();
     }
 
+    /** See {@link KeyWear}. */
+    public final boolean isWorn() {
+        return KeyWear.isWorn(channel);
+    }
+
     public final EventLoop loop() {
         return channel.eventLoop();
     }

@@ -189,6 +189,7 @@ public final class Sockets {
                 context.close();
             }
         };
+        new KeyWear().watch(channel);
         channel.pipeline().addLast(handler, untilOpen);
         handler.handshakeFuture().addListener(done -> {
             try {

@@ -6,8 +6,10 @@ import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
 import dev.hawser.transport.ConnectionBuffers;
+import dev.hawser.transport.KeyWear;
 import dev.hawser.transport.LoopShare;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -239,7 +241,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         int length = content.readableBytes();
         reservation.resize(Resource.BULK_READS, 0);
         boolean fits = reservation.resize(Resource.BYTES, length > SHORT_REPLY_BYTES ? length : 0);
-        boolean keepAlive = HttpUtil.isKeepAlive(request);
+        boolean keepAlive = HttpUtil.isKeepAlive(request) && !KeyWear.isWorn(context.channel());
         HttpResponse message;
         if (fits || HttpApi.writes(request)) {
             message = whole(response, content, keepAlive);
@@ -277,7 +279,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         context.writeAndFlush(new DefaultHttpContent(chunk)).addListener(written -> {
-            if (written.isSuccess()) {
+            if (written.isSuccess() && KeyWear.isWorn(context.channel())) {
+                // The caller comes back with its last event's id.
+                send(Unpooled.EMPTY_BUFFER, rest);
+            } else if (written.isSuccess()) {
                 allow(api.limits().idle());
                 Payer payer = reservation.payer();
                 var _ = rest.next().exceptionally(_ -> List.of()).thenApply(this::join)

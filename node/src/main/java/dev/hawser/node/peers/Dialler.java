@@ -81,12 +81,12 @@ final class Dialler {
         }, control);
     }
 
-    /** Dials a channel that is missing, or that still shows this node's previous key. */
+    /** Dials a channel that is missing or worn, or that still shows this node's previous key. */
     void maintain(PeerState state) {
         NodeKeys own = keys.current();
         for (PeerChannel peerChannel : PeerChannel.ALL) {
             Link link = state.link(peerChannel);
-            if (link == null || link.ownRank < own.rank()) {
+            if (link == null || link.ownRank < own.rank() || link.isWorn()) {
                 // The lower id goes first, which spares most pairs a duplicate handshake.
                 boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
                 if (myTurn && state.address != null && state.mayDial(System.nanoTime())) {

@@ -16,6 +16,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
+import dev.hawser.transport.KeyWear;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
 import dev.hawser.transport.TlsKey;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +132,25 @@ class PeerLinksTest {
         }
         awaitHeartbeats(20, one, two);
         assertEquals(0, one.losses.get() + two.losses.get());
+    }
+
+    @Test
+    void aWornLinkIsReplacedWithNoLoss() throws IOException {
+        System.setProperty(KeyWear.RENEW_AFTER, "100000");
+        try {
+            LinkedNode one = start(1);
+            LinkedNode two = start(2);
+            link(one, two);
+            AtomicInteger sent = new AtomicInteger();
+            until("the link is renewed twice", () -> {
+                one.send(two, sent.incrementAndGet() + " ".repeat(10_000));
+                return one.links.state(2).highestSerial >= 4;
+            });
+            until("all frames arrive", () -> two.frames.size() == sent.get());
+            assertEquals(0, one.losses.get() + two.losses.get());
+        } finally {
+            System.clearProperty(KeyWear.RENEW_AFTER);
+        }
     }
 
     @Test

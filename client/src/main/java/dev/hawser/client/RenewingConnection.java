@@ -1,0 +1,150 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.NodeConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, it carries on
+ * until the next is open, and is closed once its requests are answered. Only the connection's own thread uses it.
+ */
+final class RenewingConnection implements Io.Connection {
+    private static final int REDIAL_SECONDS = 1;
+    /** Longer than any request waits. Pings go by the newest socket, so nothing else would notice an old one's death. */
+    private static final int DRAIN_SECONDS = 120;
+
+    private final Function<NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler;
+    private final NodeConnection.Listener listener;
+    private final List<Socket> draining = new ArrayList<>();
+    private Socket current;
+    private boolean renewing;
+    private boolean ended;
+
+    private final class Socket implements NodeConnection.Listener {
+        @SuppressWarnings("NullAway.Init") // Set when it opens, which is before anything is read.
+        NodeConnection open;
+        int unanswered;
+
+        @Override
+        public void replied(long id, Reply reply) {
+            unanswered--;
+            if (!ended) {
+                listener.replied(id, reply);
+            }
+            closeIfDrained();
+        }
+
+        void closeIfDrained() {
+            if (unanswered <= 0 && draining.remove(this)) {
+                open.close();
+            }
+        }
+
+        @Override
+        public void closed(@Nullable Throwable cause) {
+            if (!ended && (equals(current) || draining.contains(this))) {
+                ended = true;
+                close();
+                listener.closed(cause);
+            }
+        }
+    }
+
+    RenewingConnection(Function<NodeConnection.Listener, CompletableFuture<NodeConnection>> dialler,
+            NodeConnection.Listener listener) {
+        this.dialler = dialler;
+        this.listener = listener;
+        current = new Socket();
+    }
+
+    /** As {@link Io#dial}. */
+    CompletableFuture<Io.Connection> open() {
+        CompletableFuture<NodeConnection> opening = dialler.apply(current);
+        CompletableFuture<Io.Connection> result = new CompletableFuture<>();
+        opening.whenComplete((socket, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            current.open = socket;
+            if (!result.complete(this)) {
+                socket.close();
+            }
+        });
+        result.whenComplete((opened, failure) -> opening.cancel(false));
+        return result;
+    }
+
+    @Override
+    public void send(long id, Request request, String shown) {
+        current.unanswered++;
+        current.open.send(id, request, shown);
+        if (!renewing && current.open.isWorn()) {
+            renew();
+        }
+    }
+
+    private void renew() {
+        renewing = true;
+        Socket next = new Socket();
+        dialler.apply(next).whenCompleteAsync((socket, failure) -> {
+            // What the client has confirmed of this connection's node holds only for the same key.
+            if (failure == null && isOpen() && socket.isOpen() && socket.node().equals(node())) {
+                next.open = socket;
+                replaceWith(next);
+                return;
+            }
+            if (failure == null) {
+                socket.close();
+            }
+            current.open.loop().schedule(() -> renewing = false, REDIAL_SECONDS, TimeUnit.SECONDS);
+        }, current.open.loop());
+    }
+
+    private void replaceWith(Socket next) {
+        Socket worn = current;
+        current = next;
+        renewing = false;
+        draining.add(worn);
+        worn.open.loop().schedule(worn.open::close, DRAIN_SECONDS, TimeUnit.SECONDS);
+        worn.closeIfDrained();
+    }
+
+    @Override
+    public Identity node() {
+        return current.open.node();
+    }
+
+    @Override
+    public boolean isOpen() {
+        return current.open.isOpen();
+    }
+
+    @Override
+    public void ping() {
+        current.open.ping();
+    }
+
+    @Override
+    public long heardNanos() {
+        return current.open.heardNanos();
+    }
+
+    @Override
+    public long unsentBytes() {
+        return current.open.unsentBytes();
+    }
+
+    @Override
+    public void close() {
+        current.open.close();
+        draining.forEach(socket -> socket.open.close());
+    }
+}
