@@ -53,6 +53,11 @@ export class Root {
   }
 
   #readPem(text) {
+    const settings = [...text.matchAll(/^[ \t]*#: (.*)$/gm)].map(([, setting]) => setting);
+    if (settings.length > 0) {
+      this.#readSettings(settings.join('\n'));
+      return;
+    }
     const remark = /# Hawser cluster ([0-9a-f]{64})/.exec(text);
     if (remark) {
       this.cluster = hex(remark[1]);

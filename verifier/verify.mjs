@@ -9,7 +9,7 @@ import { Root } from './root.mjs';
 
 const USAGE = `Usage: node verify.mjs [--challenge TEXT] ROOT FILE...
 Each FILE is a receipt or an export. With --challenge, it must be an export that was made with that text.
-ROOT is the cluster's trust.root or a profile, which know of retired keys; or its ca.pem, genesis or id, which do not.
+ROOT is the cluster's trust.root, its ca.pem or a profile, which know of retired keys; or its genesis or id, which do not.
 Exits with 0 if every file holds, 1 if one does not, and 2 if it could not check.`;
 
 const quoted = JSON.stringify;

@@ -68,7 +68,7 @@ class IndependentVerifierIT {
 
     @Test
     void receiptsVerifyBeforeAndAfterKeysAndMembersChange() throws Exception {
-        for (String root : List.of(clusterId, "cluster/ca.pem", "cluster/node-1/genesis")) {
+        for (String root : List.of(clusterId, "cluster/node-1/genesis")) {
             assertEquals(3, verify(root, "first.json rotated.json moved.json").ok().out().lines().count());
         }
         TrustEvidence evidence = ReceiptJson.decode(Files.readAllBytes(dir.resolve("moved.json"))).proof().evidence();
@@ -79,7 +79,8 @@ class IndependentVerifierIT {
 
     @Test
     void bothVerifiersJudgeAlikeUnderACurrentRoot() throws Exception {
-        for (String root : List.of("trust.root", "cluster/trust.root", "cluster/admin.profile")) {
+        for (String root : List.of("trust.root", "auditor/ca.pem", "cluster/ca.pem", "cluster/trust.root",
+                "cluster/admin.profile")) {
             assertAllRefused(2, verify(root, "first.json rotated.json"));
             Installed.in(dir).run("verify", "rotated.json", "--trust", root).fails(1, "rests on retired keys");
             for (String file : List.of("moved.json", "acme.export")) {
@@ -89,6 +90,22 @@ class IndependentVerifierIT {
                 assertTrue(verify(root, file).ok().out().contains(known), known);
             }
         }
+    }
+
+    @Test
+    void itJudgesOddSignaturesAsNodesDo() throws Exception {
+        Path cases = Path.of("../client/src/test/ed25519-edge-cases.txt");
+        Process node = new ProcessBuilder(Programs.findOrSkip("node"), "--input-type=module", "-e",
+                """
+                        import { readFileSync } from 'node:fs';
+                        import { isSignature } from '../verifier/grounds.mjs';
+                        for (const line of readFileSync(0, 'utf8').trim().split('\\n').slice(1)) {
+                          const [name, , key, signature] = line.split(' ');
+                          const valid = isSignature(Buffer.from(signature, 'hex'), Buffer.from(key, 'hex'), Buffer.alloc(32, 7));
+                          console.log(`${name} ${valid} ${key} ${signature}`);
+                        }""")
+                .redirectInput(cases.toFile()).redirectErrorStream(true).start();
+        assertEquals(Files.readAllLines(cases).stream().skip(1).toList(), node.inputReader().lines().toList());
     }
 
     @Test
@@ -136,6 +153,6 @@ class IndependentVerifierIT {
             Files.writeString(dir.resolve("byte-" + at),
                     receipt.put("proof", Base64.getEncoder().encodeToString(altered)).toString());
         }
-        assertAllRefused(count, verify("cluster/ca.pem", "byte-*"));
+        assertAllRefused(count, verify(clusterId, "byte-*"));
     }
 }

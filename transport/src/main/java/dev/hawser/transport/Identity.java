@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
  * @param rank see {@link KeyRank}
  */
 public record Identity(String cluster, Role role, int node, long rank) {
+    /** A node's certificates have names under this domain, and the one for HTTPS has no URI. */
+    public static final String HTTPS_DOMAIN = "hawser.invalid";
+
     private static final int URI_NAME = 6;
     private static final Pattern URI = Pattern
             .compile("urn:hawser:([0-9a-f]{64}):(node|client):(\\d{1,9}):(\\d{1,18})");
@@ -44,6 +47,10 @@ public record Identity(String cluster, Role role, int node, long rank) {
                 return new Identity(uri.group(1), uri.group(2).equals("node") ? Role.NODE : Role.CLIENT,
                         Integer.parseInt(uri.group(3)), Long.parseLong(uri.group(4)));
             }
+        }
+        if (names != null && names.stream().anyMatch(name -> String.valueOf(name.get(1)).endsWith(HTTPS_DOMAIN))) {
+            throw new PeerRefusedException(Refusal.WRONG_ROLE, "that is not a Hawser client port or peer port, but an"
+                    + " HTTPS one; a profile's seeds are the nodes' client addresses");
         }
         throw new PeerRefusedException(Refusal.UNTRUSTED, "the certificate is not a Hawser certificate");
     }

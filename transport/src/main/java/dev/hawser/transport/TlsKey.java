@@ -1,13 +1,17 @@
 package dev.hawser.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSL;
 import java.io.UncheckedIOException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** A P-256 private key with its certificate chain, leaf first. Makes the TLS 1.3 contexts that present it. */
@@ -24,10 +28,19 @@ public record TlsKey(PrivateKey key, List<X509Certificate> chain) {
                 .applicationProtocolConfig(Protocol.offer(protocol)));
     }
 
-    /** For a port that asks for no certificate, such as HTTPS. */
+    /**
+     * For a port that asks for no certificate, such as HTTPS. It issues no session tickets: a caller that resumes checks
+     * no certificate, and so would go on trusting this key once it is retired.
+     */
     public SslContext serving() {
         // Nothing is checked against it. Left unset, it would be the JDK's roots, which take a busy core a second to read.
-        return build(SslContextBuilder.forServer(key, chain).trustManager(chain));
+        return new DelegatingSslContext(build(SslContextBuilder.forServer(key, chain).trustManager(chain))) {
+            @Override
+            protected void initEngine(SSLEngine engine) {
+                // Netty turns tickets on for each engine, whatever its context says.
+                SSL.setOptions(((ReferenceCountedOpenSslEngine) engine).sslPointer(), SSL.SSL_OP_NO_TICKET);
+            }
+        };
     }
 
     private static SslContext build(SslContextBuilder builder) {

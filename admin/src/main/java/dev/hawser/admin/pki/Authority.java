@@ -57,7 +57,7 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
         return new Authority(next.epoch, next.signingKey, next.caKey, next.ca, chain);
     }
 
-    /** Enrols a node's keys. {@code hosts} are the names and addresses at which HTTPS clients reach it. */
+    /** Enrols a node's keys. {@code hosts} are the names and addresses at which HTTPS clients reach it. {@link NodeChains} takes the certificates apart. */
     public IssuedKey issue(Hash cluster, int node, int keyEpoch, PublicKeys keys, Collection<String> hosts) {
         return issue(cluster, node, keyEpoch, keys, hosts, Instant.now().plus(NODE_CERTIFICATE_LIFE));
     }
@@ -67,7 +67,9 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
         long rank = KeyRank.of(epoch, keyEpoch);
         Identity identity = new Identity(cluster.toString(), Identity.Role.NODE, node, rank);
         return new IssuedKey(KeyCertificate.issue(cluster, signingKey, node, rank, keys.signing()),
-                chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream().map(Der::bytes).toList());
+                Stream.concat(chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream(),
+                        Stream.of(Certificates.httpsLeaf(this, identity, keys.tls(), hosts, expiry))).map(Der::bytes)
+                        .toList());
     }
 
     /** A new certificate for profiles. It opens the client port and nothing else. */

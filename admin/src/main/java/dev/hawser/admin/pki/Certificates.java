@@ -53,22 +53,43 @@ final class Certificates {
 
     private Certificates() {}
 
+    /** Its alternative name says that the authority gives every key an HTTPS leaf; see {@link #isTwoLeaved}. */
     static X509Certificate root(X500Principal name, KeyPair pair) {
-        return sign(name, pair, randomSerial(), name, pair.getPublic(), NEVER, Certificates::mayIssue);
+        return sign(name, pair, randomSerial(), name, pair.getPublic(), NEVER, builder -> {
+            mayIssue(builder);
+            builder.addExtension(Extension.subjectAlternativeName, false,
+                    new GeneralNames(hostName(Identity.HTTPS_DOMAIN)));
+        });
     }
 
-    /** The constraint is not marked critical, so that a client that cannot apply it still takes the root. */
-    static X509Certificate rootExcluding(Authority authority, List<X500Principal> names) {
-        GeneralSubtree[] subtrees = names.stream()
-                .map(name -> new GeneralSubtree(new GeneralName(X500Name.getInstance(name.getEncoded()))))
-                .toArray(GeneralSubtree[]::new);
+    /** False for an authority that an earlier release made, whose certificates have no {@link KeyNames}. */
+    static boolean isTwoLeaved(X509Certificate root) {
+        return root.getExtensionValue(Extension.subjectAlternativeName.getId()) != null;
+    }
+
+    /** With subjects the constraint is not marked critical, so that a client that knows no such kind takes the root. */
+    static X509Certificate rootExcluding(Authority authority, List<GeneralName> names) {
+        GeneralSubtree[] subtrees = names.stream().map(GeneralSubtree::new).toArray(GeneralSubtree[]::new);
+        boolean critical = names.stream().noneMatch(name -> name.getTagNo() == GeneralName.directoryName);
         X509Certificate ca = authority.ca();
         return sign(authority, randomSerial(), ca.getSubjectX500Principal(), ca.getPublicKey(), NEVER, builder -> {
             mayIssue(builder);
             if (subtrees.length > 0) {
-                builder.addExtension(Extension.nameConstraints, false, new NameConstraints(null, subtrees));
+                builder.addExtension(Extension.nameConstraints, critical, new NameConstraints(null, subtrees));
             }
         });
+    }
+
+    static GeneralName hostName(String name) {
+        return new GeneralName(GeneralName.dNSName, name);
+    }
+
+    static GeneralName subject(X500Principal name) {
+        return new GeneralName(X500Name.getInstance(name.getEncoded()));
+    }
+
+    static GeneralName uri(String uri) {
+        return new GeneralName(GeneralName.uniformResourceIdentifier, uri);
     }
 
     /** It never expires: only the authority could renew it, and callers must not stop because an operator is away. */
@@ -116,15 +137,30 @@ final class Certificates {
 
     static X509Certificate leaf(Authority issuer, Identity identity, PublicKey key, Collection<String> hosts,
             Instant expiry) {
+        return leaf(issuer, identity, List.of(uri(identity.uri())), key, hosts, expiry);
+    }
+
+    /** It has the subject and serial number of the key's other leaf, so that one entry of a list revokes both. */
+    static X509Certificate httpsLeaf(Authority issuer, Identity identity, PublicKey key, Collection<String> hosts,
+            Instant expiry) {
+        return leaf(issuer, identity, List.of(), key, hosts, expiry);
+    }
+
+    private static X509Certificate leaf(Authority issuer, Identity identity, List<GeneralName> uris, PublicKey key,
+            Collection<String> hosts, Instant expiry) {
         boolean node = identity.role() == Identity.Role.NODE;
         List<GeneralName> names = new ArrayList<>();
-        names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity.uri()));
         for (String host : hosts) {
             boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             names.add(new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host));
         }
         if (hosts.contains("127.0.0.1") && !hosts.contains("localhost")) {
-            names.add(new GeneralName(GeneralName.dNSName, "localhost"));
+            names.add(hostName("localhost"));
+        }
+        names.addAll(uris);
+        if (node) {
+            // In both leaves, since whoever kept the key can show an HTTPS caller either.
+            KeyNames.of(identity.node(), identity.rank()).forEach(name -> names.add(hostName(name)));
         }
         KeyPurposeId[] purposes = node
                 ? new KeyPurposeId[]{KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}

@@ -5,16 +5,20 @@ import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.transport.Der;
+import dev.hawser.transport.Identity;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.GeneralName;
 
 /**
  * The directory's retirements in the two forms that standard TLS clients know: names that the root excludes, and a
- * revocation list. A certificate's name and serial number follow from its node and rank, so neither needs a record of
+ * revocation list. A certificate's names and serial number follow from its node and rank, so neither needs a record of
  * what was issued. Release 0.1.0 drew serial numbers at random, so only the names reach its certificates.
  */
 public final class Revocations {
@@ -22,20 +26,42 @@ public final class Revocations {
     private static final int UNRECORDED_KEYS = 16;
 
     private final Topology topology;
-    private final List<X500Principal> excluded = new ArrayList<>();
+    private final List<GeneralName> excluded = new ArrayList<>();
+    private final boolean bySubject;
 
-    public Revocations(Topology topology) {
+    /** {@code upgraded} says that no node can be of a release that shows HTTPS callers the leaf of its links. */
+    public Revocations(Topology topology, BooleanSupplier upgraded) {
         this.topology = topology;
-        for (NodeEntry node : topology.nodes()) {
-            if (node.removed()) {
-                excluded.add(Certificates.nodeSubtree(node.id()));
-            } else {
-                retiredRanks(topology, node).forEach(rank -> excluded.add(Certificates.nodeName(node.id(), rank)));
-            }
-            if (hasRetiredKeys(topology, node) && !usesFormerName(node)) {
-                excluded.add(Certificates.formerNodeName(node.id()));
-            }
+        KeyNames.below(topology.nodes().stream().map(NodeEntry::keyFloor).toList(),
+                KeyRank.of(topology.authorityFloor(), 0)).forEach(name -> excluded.add(Certificates.hostName(name)));
+        bySubject = !excluded.isEmpty() && !(topology.authorities().stream().skip(topology.authorityFloor())
+                .allMatch(each -> Certificates.isTwoLeaved(Der.certificate(each.certificate())))
+                && upgraded.getAsBoolean());
+        if (bySubject) {
+            topology.nodes().stream().flatMap(this::retiredSubjects).map(Certificates::subject).forEach(excluded::add);
+        } else if (!excluded.isEmpty()) {
+            // Under any constraint on URIs, RFC 5280 refuses one with no host. That ends a leaf that
+            // an earlier release's command issued under this authority, which has a URN and none of those names.
+            excluded.add(Certificates.uri(Identity.HTTPS_DOMAIN));
         }
+    }
+
+    /**
+     * Whether nodes may still show certificates of an earlier release. Only their subjects tell those apart, and Go,
+     * rustls and GnuTLS cannot use a root that excludes subjects.
+     */
+    public boolean excludesBySubject() {
+        return bySubject;
+    }
+
+    private Stream<X500Principal> retiredSubjects(NodeEntry node) {
+        return Stream.concat(
+                node.removed()
+                        ? Stream.of(Certificates.nodeSubtree(node.id()))
+                        : retiredRanks(topology, node).mapToObj(rank -> Certificates.nodeName(node.id(), rank)),
+                hasRetiredKeys(topology, node) && !usesFormerName(node)
+                        ? Stream.of(Certificates.formerNodeName(node.id()))
+                        : Stream.empty());
     }
 
     /** The nodes whose certificate in force has the name of one that may be retired, so that neither can be excluded. */

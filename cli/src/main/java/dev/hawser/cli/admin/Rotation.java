@@ -36,7 +36,7 @@ final class Rotation {
     }
 
     /** Keeps an order inside one entry's limit, even with the longest chains of cross-certificates. */
-    private static final int KEYS_PER_ORDER = 100;
+    private static final int KEYS_PER_ORDER = 80;
     private static final int MOST_UNRECORDED_KEYS = 1000;
 
     private final Admin admin;

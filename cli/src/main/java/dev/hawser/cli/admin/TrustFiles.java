@@ -6,6 +6,7 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.Revocations;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.node.config.TrustFolder;
 import java.io.IOException;
@@ -41,9 +42,15 @@ final class TrustFiles {
     static Written write(Path folder, Admin admin, Terminal terminal) throws IOException {
         DirectoryView view = admin.directory();
         Topology topology = view.topology();
+        Revocations revoked = new Revocations(topology, () -> admin.status().level() >= Build.SECOND_LEVEL);
         TrustFolder.write(folder, admin.cluster(), topology, view.version(),
                 IntStream.range(topology.authorityFloor(), topology.authorities().size())
-                        .mapToObj(epoch -> held(admin, epoch)).toList());
+                        .mapToObj(epoch -> held(admin, epoch)).toList(),
+                revoked);
+        if (revoked.excludesBySubject()) {
+            terminal.note("hawser: nodes may still show certificates of an earlier release, so Go, rustls and GnuTLS"
+                    + " cannot use this ca.pem; run `hawser cluster upgrade`, and then `hawser keys rotate --authority`");
+        }
         List<Integer> indistinct = Revocations.indistinct(topology);
         if (!indistinct.isEmpty()) {
             terminal.note("hawser: release 0.1.0 gave the current and the retired certificates of "

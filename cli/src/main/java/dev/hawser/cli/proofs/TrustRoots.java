@@ -42,6 +42,10 @@ final class TrustRoots {
         String text = new String(bytes, StandardCharsets.ISO_8859_1);
         int pem = text.indexOf("-----BEGIN CERTIFICATE");
         if (pem >= 0) {
+            TrustRootFile root = TrustRootFile.ofRemarks(file, text);
+            if (root != null) {
+                return of(root);
+            }
             Matcher remark = CLUSTER_REMARK.matcher(text);
             return remark.find()
                     ? TrustRoot.of(Hash.parse(remark.group(1)))
@@ -51,14 +55,17 @@ final class TrustRoots {
             return ofProfile(file);
         }
         if (CLUSTER_SETTING.matcher(text).find()) {
-            TrustRootFile root = TrustRootFile.load(file);
-            return TrustRoot.of(Hash.parse(root.cluster()), root.retirements());
+            return of(TrustRootFile.load(file));
         }
         try {
             return TrustRoot.of(Genesis.decode(bytes).cluster());
         } catch (MalformedException e) {
             throw CliException.usage(file + " is not a trust root: " + FORMS);
         }
+    }
+
+    private static TrustRoot of(TrustRootFile root) {
+        return TrustRoot.of(Hash.parse(root.cluster()), root.retirements());
     }
 
     static TrustRoot ofProfile(Path file) throws IOException {

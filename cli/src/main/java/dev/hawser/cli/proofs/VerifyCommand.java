@@ -42,7 +42,7 @@ public final class VerifyCommand extends HawserCommand {
     @Nullable
     Path data;
 
-    @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's trust.root or a profile, which know of retired keys; or its ca.pem, genesis file or id, which do not (default: the profile).")
+    @Option(names = "--trust", paramLabel = "ROOT", description = "The cluster's trust.root, its ca.pem or a profile, which know of retired keys; or its genesis file or id, which do not (default: the profile).")
     @Nullable
     String trust;
 

@@ -14,8 +14,8 @@ import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
+import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.storage.disk.Checksums;
-import dev.hawser.transport.TlsKey;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -170,14 +170,23 @@ class StoredClusterTest {
     void itsCertificatesAreRefusedOverHttpsOnceTheirNodeIsRemoved() throws Exception {
         cluster.start(NODES);
         cluster.awaitAtRest();
-        TlsKey removed = cluster.running(4).keys().tls();
+        NodeKeys removed = cluster.running(4).keys();
         cluster.ok("node remove 4");
-        cluster.ok("trust export --out " + dir);
+        assertTrue(cluster.ok("trust export --out " + dir).err().contains("keys rotate --authority"));
 
-        String roots = dir.resolve("ca.pem").toString();
-        assertEquals(HttpsTrustTest.CERTIFICATE_REFUSED, HttpsTrustTest.curl(removed, "--cacert", roots));
-        assertEquals(HttpsTrustTest.TRUSTED, HttpsTrustTest.curl(cluster.running(2).keys().tls(), "--cacert", roots,
-                "--crlfile", dir.resolve("crl.pem").toString()));
+        HttpsCaller.CURL.assertRefuses(dir, removed.https());
+        for (HttpsCaller caller : List.of(HttpsCaller.CURL_WITH_LIST, HttpsCaller.PYTHON, HttpsCaller.NODE,
+                HttpsCaller.JAVA)) {
+            caller.assertConnects(dir, HttpsTrustTest.healthOf(cluster, 2));
+        }
+
+        NodeKeys replaced = cluster.running(2).keys();
+        cluster.ok("cluster upgrade");
+        cluster.ok("keys rotate --authority");
+        assertEquals("", cluster.ok("trust export --out " + dir).err());
+        HttpsTrustTest.assertAllConnect(dir, cluster, 2);
+        HttpsTrustTest.assertAllRefuse(dir, removed);
+        HttpsTrustTest.assertAllRefuse(dir, replaced);
     }
 
     @Test

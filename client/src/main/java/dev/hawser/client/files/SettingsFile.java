@@ -49,9 +49,14 @@ public final class SettingsFile {
 
     /** Reads a file in which only {@code names} may appear. {@code what} says in errors what it should be. */
     public SettingsFile(Path path, String what, List<String> names) throws IOException {
+        this(path, text(path, what), what, names);
+    }
+
+    /** The same, for settings that were taken from within the file. */
+    public SettingsFile(Path path, String text, String what, List<String> names) throws IOException {
         this.path = path;
         int number = 0;
-        for (String raw : text(path, what).lines().toList()) {
+        for (String raw : text.lines().toList()) {
             number++;
             String line = trim(raw);
             if (line.isEmpty() || line.startsWith("#")) {

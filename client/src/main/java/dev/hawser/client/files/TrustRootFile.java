@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code trust.root}: a cluster's id and its retirements. It holds no secret. A profile has the same settings
@@ -24,10 +25,25 @@ public record TrustRootFile(String cluster, Retirements retirements) {
             "directory-generation", "routes-version", "shard-signers", "authority-key", "directory-members",
             "key-floor");
 
+    private static final String REMARK = "#: ";
     private static final String REMOVED = "removed";
 
     public static TrustRootFile load(Path path) throws IOException {
         return read(path, new SettingsFile(path, "trust root", SETTINGS));
+    }
+
+    /** Reads the {@link #remarks} in the text of another file, or returns null if it has none. */
+    public static @Nullable TrustRootFile ofRemarks(Path path, String text) throws IOException {
+        String settings = text.lines().map(String::strip)
+                .map(line -> line.startsWith(REMARK) ? line.substring(REMARK.length()) : "")
+                .collect(Collectors.joining("\n"));
+        return settings.isBlank() ? null : read(path, new SettingsFile(path, settings, "trust root", SETTINGS));
+    }
+
+    /** The same settings, as lines that readers of a PEM file pass over. */
+    public String remarks() {
+        return Stream.concat(Stream.of("cluster = " + cluster), lines(retirements).stream())
+                .map(line -> REMARK + line + "\n").collect(Collectors.joining());
     }
 
     public static TrustRootFile read(Path path, SettingsFile file) throws IOException {

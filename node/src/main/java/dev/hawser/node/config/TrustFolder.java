@@ -24,15 +24,21 @@ public final class TrustFolder {
 
     private TrustFolder() {}
 
-    /** Replaces each file in one step. {@code authorities} are all those in force. */
+    /** The files of a new cluster. */
     public static void write(Path folder, Hash cluster, Topology topology, long version, List<Authority> authorities)
             throws IOException {
-        Revocations revoked = new Revocations(topology);
-        replace(folder.resolve(CA), heading(cluster) + Der.pem(authorities.stream().map(revoked::root).toList()));
+        write(folder, cluster, topology, version, authorities, new Revocations(topology, () -> true));
+    }
+
+    /** Replaces each file in one step. {@code authorities} are all those in force. */
+    public static void write(Path folder, Hash cluster, Topology topology, long version, List<Authority> authorities,
+            Revocations revoked) throws IOException {
+        TrustRootFile root = new TrustRootFile(cluster.toString(), topology.retirements(version));
+        replace(folder.resolve(CA),
+                heading(cluster) + root.remarks() + Der.pem(authorities.stream().map(revoked::root).toList()));
         replace(folder.resolve(CRL), authorities.stream()
                 .map(authority -> Der.pem("X509 CRL", revoked.list(authority, version))).collect(Collectors.joining()));
-        replace(folder.resolve(TrustRootFile.NAME), new String(
-                new TrustRootFile(cluster.toString(), topology.retirements(version)).bytes(), StandardCharsets.UTF_8));
+        replace(folder.resolve(TrustRootFile.NAME), new String(root.bytes(), StandardCharsets.UTF_8));
     }
 
     /** Whether the folder's {@code ca.pem} is this cluster's. Release 0.1.0 wrote the first authority, with no heading. */

@@ -13,18 +13,23 @@ import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.node.runtime.PayerRules;
 import dev.hawser.transport.HandshakeBudget;
+import dev.hawser.transport.KeyWear;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTPS port. Until the first caller comes, it is only a listening socket. */
@@ -32,6 +37,12 @@ public final class HttpServer implements AutoCloseable {
     /** Several failovers long, and shorter than most HTTP clients' own patience. */
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final int KEY_CHECK_MILLIS = 250;
+
+    /** A node whose key {@code wasRetired} already still tells the caller what is wrong with it. */
+    private record Session(KeyWear wear, NodeKeys shown, boolean wasRetired) {}
+
+    private final Map<Channel, Session> sessions = new ConcurrentHashMap<>();
     private final HandshakeBudget handshakes = new HandshakeBudget();
     private final Set<Channel> open = ConcurrentHashMap.newKeySet();
     private final NodeContext node;
@@ -64,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline()
                     .addLast(new UnauthenticatedConnection(channel,
                             ((InetSocketAddress) channel.remoteAddress()).getAddress(),
-                            handshakes, () -> tls().newHandler(channel.alloc()), node.refusals()));
+                            handshakes, () -> secure(channel), node.refusals()));
             api().attach(channel);
         } else {
             var _ = channel.close();
@@ -74,16 +85,42 @@ public final class HttpServer implements AutoCloseable {
     private synchronized HttpApi api() {
         if (api == null) {
             api = assemble(node);
+            Future<?> checks = listening.eventLoop().scheduleWithFixedDelay(this::endOutdatedSessions,
+                    KEY_CHECK_MILLIS, KEY_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            listening.closeFuture().addListener(_ -> checks.cancel(false));
         }
         return api;
     }
 
+    private SslHandler secure(Channel channel) {
+        Session session = new Session(new KeyWear(), node.keys(), node.isKeyRetired());
+        session.wear.watch(channel);
+        sessions.put(channel, session);
+        channel.closeFuture().addListener(_ -> sessions.remove(channel));
+        return tls(session.shown).newHandler(channel.alloc());
+    }
+
+    /**
+     * A caller checks the certificate only when it connects. A connection whose key was replaced ends with its next
+     * reply, and one whose key was revoked at once.
+     */
+    private void endOutdatedSessions() {
+        long rank = node.keys().rank();
+        boolean retired = node.isKeyRetired();
+        sessions.forEach((channel, session) -> {
+            if (session.shown.rank() < rank) {
+                session.wear.wearOut();
+            } else if (retired && !session.wasRetired) {
+                var _ = channel.close();
+            }
+        });
+    }
+
     /** Follows key rotations. */
-    private synchronized SslContext tls() {
-        NodeKeys current = node.keys();
+    private synchronized SslContext tls(NodeKeys current) {
         if (tls == null || !current.equals(keys)) {
             keys = current;
-            tls = current.tls().serving();
+            tls = current.https().serving();
         }
         return tls;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.node.keys;
 
+import dev.hawser.admin.pki.NodeChains;
 import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.admin.pki.SecretKeys;
 import dev.hawser.client.files.PrivateFiles;
@@ -90,7 +91,7 @@ public final class KeyRing {
      */
     public synchronized boolean adopt(IssuedKey issued) throws IOException, PeerRefusedException {
         requireNotErased();
-        Identity identity = trust.peers().check(Der.chain(issued.certificates()));
+        Identity identity = trust.peers().check(NodeChains.of(issued).links());
         if (identity.node() != node || issued.keyCertificate().node() != node || identity.rank() != issued.rank()) {
             throw new PeerRefusedException(Refusal.WRONG_NODE, "the keys were not issued to node " + node);
         }
@@ -137,9 +138,10 @@ public final class KeyRing {
     }
 
     private NodeKeys prepare(SecretKeys keys, IssuedKey issued) {
-        TlsKey tls = new TlsKey(keys.tls().getPrivate(), Der.chain(issued.certificates()));
+        NodeChains chains = NodeChains.of(issued);
+        TlsKey tls = new TlsKey(keys.tls().getPrivate(), chains.links());
         return new NodeKeys(new Signer(cluster, issued.keyCertificate(), keys.signing()), tls,
-                tls.dialling(trust.peers()),
+                new TlsKey(tls.key(), chains.https()), tls.dialling(trust.peers()),
                 tls.accepting(trust.peers(), Protocol.PEER), tls.accepting(trust.clients(), Protocol.CLIENT));
     }
 

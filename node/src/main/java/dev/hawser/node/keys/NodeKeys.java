@@ -6,7 +6,8 @@ import io.netty.handler.ssl.SslContext;
 import java.time.Instant;
 
 /** A node's keys in use, with the contexts that present them. Replaced as a whole when the node changes keys. */
-public record NodeKeys(Signer signer, TlsKey tls, SslContext dialPeer, SslContext acceptPeer, SslContext acceptClient) {
+public record NodeKeys(Signer signer, TlsKey tls, TlsKey https, SslContext dialPeer, SslContext acceptPeer,
+        SslContext acceptClient) {
     public long rank() {
         return signer.keyCertificate().rank();
     }

@@ -33,7 +33,7 @@ public final class Liar implements AutoCloseable {
         this.recorder = recorder;
         links = new DirectLinks(profile);
         clientPort = new LyingClientPort(node, keys, request -> links.send(real, request, RELAY_LIMIT), recorder);
-        https = new LyingHttps(node, keys.tls(), recorder);
+        https = new LyingHttps(node, keys.https(), recorder);
     }
 
     public int clientPort() {
