@@ -31,6 +31,9 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Each seal carries its key's enrolment](keys-carry-their-enrolment.md)
 - [A leader that cannot serve](giving-way.md)
 - [HTTPS callers and retired certificates](https-revocation.md)
+- [A root that every HTTPS client can use](one-root-for-every-client.md)
+- [One rule for Ed25519](one-rule-for-signatures.md)
+- [Renewing a connection's keys](worn-keys.md)
 - [When a removal is complete](removal.md)
 - [Links and lanes](links-and-lanes.md)
 - [The loop waits for memory](cache-misses.md)

@@ -1,5 +1,7 @@
 # HTTPS callers and retired certificates
 
+The choice made here locked out Go, rustls and GnuTLS. [A later entry](one-root-for-every-client.md) mends it.
+
 ## The problem
 
 `curl --cacert ca.pem` trusted a removed node for 820 days, also after a rotation of the authority. A mock with its key
