@@ -10,10 +10,10 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
  * quicker than the JDK, but multiplies the equation by the cofactor. That changes nothing for points of prime order,
  * which are all that an honest signer makes.
  */
-final class PortableEd25519 {
+public final class PortableEd25519 {
     private PortableEd25519() {}
 
-    static VerifyingKey.Verifier verifier(VerifyingKey key) {
+    public static VerifyingKey.Verifier verifier(VerifyingKey key) {
         byte[] point = key.bits().toBytes();
         boolean primeOrder = Ed25519.validatePublicKeyFull(point, 0);
         return (digest, signature) -> (primeOrder && Ed25519.validatePublicKeyFull(signature, 0))
