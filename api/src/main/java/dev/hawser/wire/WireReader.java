@@ -188,7 +188,12 @@ public final class WireReader {
         return buffer.hasRemaining();
     }
 
-    private void need(int bytes) {
+    void copyTo(byte[] into, int at, int length) {
+        buffer.get(into, at, length);
+    }
+
+    /** Refuses input that has fewer bytes left. */
+    public void need(int bytes) {
         require(bytes <= buffer.remaining(), "truncated");
     }
 }

@@ -68,6 +68,15 @@ public final class WireWriter {
         return this;
     }
 
+    /** Moves the reader's next bytes here, with one copy. */
+    public WireWriter raw(WireReader in, int length) {
+        in.need(length);
+        reserve(length);
+        in.copyTo(buffer, size, length);
+        size += length;
+        return this;
+    }
+
     public WireWriter bytes(byte[] bytes) {
         return number(bytes.length).raw(bytes);
     }

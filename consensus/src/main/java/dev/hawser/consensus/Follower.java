@@ -10,9 +10,11 @@ import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,17 +49,12 @@ final class Follower implements Role {
     }
 
     @Nullable
-    Rejection onAppend(Peer from, Message.Append append) {
-        List<SealedBatch> batches = append.batches();
+    Rejection onAppend(Peer from, List<SealedBatch> batches) {
         if (batches.getFirst().first().index() > log.lastIndex() + 1) {
             askResend(agreed());
             return null;
         }
-        int known = 0;
-        while (known < batches.size() && log.holds(batches.get(known).last().position())) {
-            known++;
-        }
-        List<SealedBatch> fresh = batches.subList(known, batches.size());
+        List<SealedBatch> fresh = withoutHeld(batches);
         Rejection rejection = fresh.isEmpty() ? null : check(from, fresh);
         if (rejection != null) {
             return rejection;
@@ -80,13 +77,59 @@ final class Follower implements Role {
             }
         }
         askProofIfLong();
-        if (!fresh.isEmpty() && fresh.getLast().last().body() instanceof EventBatch && log.lastTerm() == replica.term()
-                && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
-                && log.lastIndex() > log.committedIndex()) {
-            // The others may have acked these as a block, which means nothing to a replica that missed it.
-            replica.broadcast(new Message.Probe(replica.shard, 0));
+        if (!fresh.isEmpty() && fresh.getLast().last().body() instanceof EventBatch) {
+            askAcks();
         }
         return null;
+    }
+
+    /** The sender may hold in one batch what this replica took one by one, and so start inside what it has. */
+    private List<SealedBatch> withoutHeld(List<SealedBatch> batches) {
+        int known = 0;
+        while (known < batches.size() && log.holds(batches.get(known).end())) {
+            known++;
+        }
+        List<SealedBatch> fresh = batches.subList(known, batches.size());
+        if (fresh.isEmpty() || !log.holds(fresh.getFirst().first().position())) {
+            return fresh;
+        }
+        SealedBatch first = fresh.getFirst();
+        long held = first.entries().stream().takeWhile(entry -> log.holds(entry.position())).count();
+        List<SealedBatch> rest = new ArrayList<>(fresh);
+        rest.set(0, first.from(first.firstIndex() + held));
+        return rest;
+    }
+
+    /** Takes a run as it is if it goes at the log's end, and otherwise as the batch that it stands for. */
+    @Nullable
+    Rejection onCopy(Peer from, Run run) {
+        if (run.firstIndex() > log.lastIndex() + 1) {
+            askResend(agreed());
+            return null;
+        } else if (!log.isExtendedBy(run.entries(), 0)) {
+            return onAppend(from, List.of(run.batch()));
+        }
+        Rejection rejection = AppendRules.checkSealer(log.activeConfiguration(), run.seal());
+        if (rejection != null) {
+            return rejection;
+        }
+        electionTimer.heardLeader();
+        if (takesEntries() && hasRoom()) {
+            agreed = Math.max(agreed, run.end().index());
+            replica.append(run);
+            replica.charge(from.node(), log.lastIndex(), TailBudget.RUN_BYTES);
+            askProofIfLong();
+            askAcks();
+        }
+        return null;
+    }
+
+    /** The others may have acked the newest entries as a block, which means nothing to a replica that missed it. */
+    private void askAcks() {
+        if (log.lastTerm() == replica.term() && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                && log.lastIndex() > log.committedIndex()) {
+            replica.broadcast(new Message.Probe(replica.shard, 0));
+        }
     }
 
     /** Takes an entry of the leader's block, if {@link #onAppend} would simply add it to the log's end. */
@@ -185,7 +228,7 @@ final class Follower implements Role {
                 return Rejection.EQUIVOCATION;
             }
         }
-        if (!log.canCutAfter(before) || log.holds(batch.first().position())) {
+        if (!log.canCutAfter(before)) {
             return Rejection.CONFLICT;
         }
         if (batches.getLast().last().term() <= log.lastTerm()) {

@@ -6,6 +6,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
@@ -44,6 +45,15 @@ public interface Host {
 
     /** Stores a sealed batch, dropping the shard's entries from its first index on. */
     void append(SealedBatch batch);
+
+    /** Stores a run at the end of its shard's log. Of a long tail, the store may keep only the runs' ends in memory. */
+    void append(Run run);
+
+    /** The index itself, unless committing it takes a run that the store has spilled: then the index before that run. */
+    long committableNow(int shard, long index);
+
+    /** Has the store read back the shard's first few spilled runs, and then says whether it could. */
+    void readBack(int shard, Consumer<Boolean> then);
 
     /** Stores an entry of a block at the end of its shard's log. */
     void append(Block block, int entry, BlockSeal seal);

@@ -22,7 +22,9 @@ final class Inbox {
         return switch (verified.message()) {
             case Message.Ack ack -> onAck(replica, from.node(), ack);
             case Message.Append append -> fromLeader(replica, from.node(), append.term(),
-                    follower -> follower.onAppend(from, append));
+                    follower -> follower.onAppend(from, append.batches()));
+            case Message.Copy copy -> fromLeader(replica, from.node(), copy.term(),
+                    follower -> follower.onCopy(from, copy.run()));
             case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
                     follower -> follower.onResign(resign));
             case Message.AnnounceTerm announce -> onAnnounceTerm(replica, from.node(), announce);

@@ -5,12 +5,10 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,16 +196,15 @@ final class Progress implements Backlog {
 
     @Override
     public void send(long from, Slice slice) {
-        List<SealedBatch> batches = slice.parts();
         loading = false;
         activeAt = host.now();
-        if (!isWanted() || batches.isEmpty()) {
+        if (!isWanted() || slice.isEmpty()) {
             return;
         }
         if (from == from()) {
-            host.send(node, new Message.Append(replica.shard, replica.term(), batches));
-            sent = batches.getLast().last().index();
-            divergedTerm = batches.getLast().last().term() > divergedTerm ? 0 : divergedTerm;
+            slice.messages(replica.shard, replica.term()).forEach(message -> host.send(node, message));
+            sent = slice.end().index();
+            divergedTerm = slice.end().term() > divergedTerm ? 0 : divergedTerm;
         }
         load();
     }

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -74,7 +75,11 @@ public final class RaftLog {
         recent = new RecentPositions(last);
         for (List<Position> run : saved.tail()) {
             for (Position position : run) {
-                recent.add(position, position.equals(run.getLast()), committedIndex);
+                if (position.index() == last.index() + 1) {
+                    recent.add(position, position.equals(run.getLast()), committedIndex);
+                } else {
+                    recent.skipTo(position, committedIndex);
+                }
                 last = position;
             }
         }
@@ -172,7 +177,7 @@ public final class RaftLog {
     }
 
     public @Nullable Position position(long index) {
-        if (recent.covers(index)) {
+        if (recent.covers(index) || recent.isOlderEnd(index)) {
             return recent.get(index);
         }
         if (index > lastIndex) {
@@ -228,6 +233,18 @@ public final class RaftLog {
         tipBlock = seal;
         tipEntry = entry;
         block.copyDigests(entry, tipDigests);
+    }
+
+    void append(Run run) {
+        Invariant.check(isExtendedBy(run.entries(), 0), "a run extends the log");
+        recent.skipTo(run.end(), oldestNeeded());
+        lastIndex = run.end().index();
+        setTip(run.signedHead());
+    }
+
+    /** Whether the tail has runs of which only the ends are here, and which the store may have spilled. */
+    boolean hasRuns() {
+        return !recent.covers(committedIndex);
     }
 
     /** A majority of others can commit what this replica has yet to sync. */

@@ -4,10 +4,15 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of a replica's newest entries: those that it still needs, and as many before as there is room for.
- * They are plain numbers in a ring, which the collector does not have to trace.
+ * They are plain numbers in a ring, which the collector does not have to trace. The ring starts afresh at the end of
+ * each copied run, and of what came before only the ends of sealed batches are kept.
  */
 final class RecentPositions {
     private static final int FEW = 4;
@@ -18,11 +23,29 @@ final class RecentPositions {
     private int slots = FEW;
     private long first;
     private long last;
+    /** By index, all before {@link #first}. Null while there are none. */
+    private @Nullable NavigableMap<Long, Position> olderEnds;
 
     /** Starts with the end of a sealed batch. */
     RecentPositions(Position start) {
-        first = start.index();
-        add(start, true, first);
+        restartAt(start);
+    }
+
+    private void restartAt(Position end) {
+        first = end.index();
+        add(end, true, first);
+    }
+
+    /** Adds a run by its end alone. */
+    void skipTo(Position end, long needed) {
+        NavigableMap<Long, Position> ends = olderEnds == null ? new TreeMap<>() : olderEnds;
+        for (long index = Math.max(first, needed); index <= last; index++) {
+            if (endsRun(index)) {
+                ends.put(index, get(index));
+            }
+        }
+        olderEnds = ends;
+        restartAt(end);
     }
 
     /** Adds the next position. Those from {@code needed} on are kept whatever it takes. */
@@ -38,7 +61,7 @@ final class RecentPositions {
     }
 
     private int extend(long term, long index, boolean endsRun, long needed) {
-        if (index - needed >= slots) {
+        if (index - Math.max(first, needed) >= slots) {
             resize(slots * 2);
         }
         last = index;
@@ -48,12 +71,20 @@ final class RecentPositions {
     }
 
     void cutAfter(long index) {
+        if (index < first) {
+            restartAt(get(index));
+            Objects.requireNonNull(olderEnds).tailMap(index, true).clear();
+        }
         last = index;
     }
 
     /** Gives back the room that a burst took. */
     void shrink(long needed) {
-        if (slots > FEW && last - needed <= slots / 4) {
+        if (olderEnds != null) {
+            olderEnds.headMap(needed).clear();
+            olderEnds = olderEnds.isEmpty() ? null : olderEnds;
+        }
+        if (slots > FEW && last - Math.max(first, needed) <= slots / 4) {
             resize(Math.max(FEW, slots / 2));
         }
     }
@@ -72,7 +103,15 @@ final class RecentPositions {
         return index >= first && index <= last;
     }
 
+    boolean isOlderEnd(long index) {
+        return olderEnds != null && olderEnds.containsKey(index);
+    }
+
+    /** For an index that is covered, or an older end. */
     Position get(long index) {
+        if (index < first) {
+            return Objects.requireNonNull(Objects.requireNonNull(olderEnds).get(index));
+        }
         int at = at(index);
         return new Position(ring[at] >>> 1, index, new Hash(ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]));
     }
@@ -89,11 +128,11 @@ final class RecentPositions {
     }
 
     long term(long index) {
-        return ring[at(index)] >>> 1;
+        return index < first ? get(index).term() : ring[at(index)] >>> 1;
     }
 
     boolean endsRun(long index) {
-        return (ring[at(index)] & 1) == 1;
+        return index < first ? isOlderEnd(index) : (ring[at(index)] & 1) == 1;
     }
 
     private int at(long index) {

@@ -13,6 +13,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -49,6 +50,7 @@ public final class Replica {
     /** Made when needed, so that most commits have nothing to look at here. */
     private @Nullable Checkpoints checkpoints;
     private @Nullable QuorumReads reads;
+    private @Nullable SpilledTail spilled;
     /** The key, and all older ones of that node, caught signing two entries for one place. */
     private @Nullable Peer distrusted;
     private boolean flushAsked;
@@ -105,12 +107,22 @@ public final class Replica {
             refundAfter(batch.first().index() - 1);
         }
         log.append(batch);
-        store(batch);
+        host.append(batch);
+        ackOnceStored();
         if (replaces || batch.first().body() instanceof ControlEntry) {
             ackTracker = replaces ? new AckTracker(log, host.peers()) : ackTracker.reseated();
             members = host.blocks().setOf(log.configuration());
             incarnationState.configurationChanged(before.configuration());
         }
+        ackTracker.catchUp();
+        deriveCommit();
+    }
+
+    /** Adds a checked run to the log's end. */
+    void append(Run run) {
+        log.append(run);
+        host.append(run);
+        ackOnceStored();
         ackTracker.catchUp();
         deriveCommit();
     }
@@ -182,8 +194,7 @@ public final class Replica {
         }
     }
 
-    private void store(SealedBatch batch) {
-        host.append(batch);
+    private void ackOnceStored() {
         host.afterSync(new Stored(this, log.lastIndex(), log.cuts()));
     }
 
@@ -239,7 +250,7 @@ public final class Replica {
     }
 
     void commit(long index) {
-        if (log.commit(index)) {
+        if (log.commit(log.hasRuns() ? spilled().limit(index) : index)) {
             refundAfter(log.lastIndex());
             observer.committed(log.committedIndex());
             reviewWaiting();
@@ -247,6 +258,13 @@ public final class Replica {
                 leading.onCommit();
             }
         }
+    }
+
+    private SpilledTail spilled() {
+        if (spilled == null) {
+            spilled = new SpilledTail(this);
+        }
+        return spilled;
     }
 
     private void reviewWaiting() {
@@ -335,6 +353,9 @@ public final class Replica {
         if (checkpoints != null) {
             checkpoints.tick();
             checkpoints = checkpoints.isIdle() ? null : checkpoints;
+        }
+        if (spilled != null) {
+            spilled.resume();
         }
         return role.tick();
     }

@@ -1,11 +1,15 @@
 package dev.hawser.consensus;
 
-import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What one read of the store gives for a member that is behind: consecutive entries of one shard. */
-public record Slice(List<SealedBatch> parts) {
+public record Slice(List<Stretch> parts) {
     public static final Slice NONE = new Slice(List.of());
 
     public boolean isEmpty() {
@@ -13,15 +17,37 @@ public record Slice(List<SealedBatch> parts) {
     }
 
     public long bytes() {
-        return parts.stream().mapToLong(SealedBatch::weight).sum();
+        return parts.stream().mapToLong(Stretch::weight).sum();
     }
 
     public long entries() {
-        return isEmpty() ? 0 : parts.getLast().last().index() - parts.getFirst().first().index() + 1;
+        return isEmpty() ? 0 : end().index() - parts.getFirst().firstIndex() + 1;
     }
 
     /** The time of its last entry, or 0 if that has none. */
     public long timeMillis() {
-        return !isEmpty() && parts.getLast().last().body() instanceof EventBatch last ? last.timeMillis() : 0;
+        return isEmpty() ? 0 : parts.getLast().timeMillis();
+    }
+
+    Position end() {
+        return parts.getLast().end();
+    }
+
+    /** A message for each run, and one for all the sealed batches between two runs. */
+    List<Message> messages(int shard, long term) {
+        List<Message> messages = new ArrayList<>();
+        List<SealedBatch> batches = new ArrayList<>();
+        for (Stretch part : parts) {
+            if (part instanceof Run run) {
+                messages.add(new Message.Copy(shard, term, run));
+                batches = new ArrayList<>();
+            } else if (part instanceof SealedBatch batch) {
+                if (batches.isEmpty()) {
+                    messages.add(new Message.Append(shard, term, batches));
+                }
+                batches.add(batch);
+            }
+        }
+        return messages;
     }
 }

@@ -19,6 +19,8 @@ import java.util.function.IntConsumer;
 public final class TailBudget {
     /** About what the replica and the store keep of an entry that is alone in its sealed batch. */
     private static final int ENTRY_BYTES = 250;
+    /** The same for a whole run. What the store keeps beyond that has a bound of its own, past which it spills. */
+    static final int RUN_BYTES = 350;
     private static final int EVENT_BYTES = 16;
     /** Nearly every append is this small and lands on a tail this short. It is not counted, and never refused. */
     private static final int FREE_ENTRIES = 8;

@@ -53,6 +53,7 @@ public final class Samples {
                 values.add(boot.engine().replica(batch.shard()).hardState());
                 values.add(new Frame(world.cluster(),
                         List.of(new Message.RepairRequest(batch.shard(), batch.first().index()),
+                                new Message.RunRepairRequest(batch.shard(), batch.first().index()),
                                 new Message.RepairResponse(batch.shard(), batch))));
             }
 

@@ -5,6 +5,7 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -33,6 +34,9 @@ public interface Store extends StoreReads, AutoCloseable {
     /** An entry's position, and the high half of its owner's id. */
     record Slot(Position position, long owner) {}
 
+    /** Consecutive entries, with both ends included. */
+    record Span(long first, long last) {}
+
     /** A stream's newest committed version, and the index of its entry. Both are 0 for an empty stream. */
     record Head(long version, long index) {}
 
@@ -48,6 +52,21 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Adds an entry of a block at the end of its shard's log. It is read back as a run of that one entry. */
     void append(Block block, int entry, BlockSeal seal);
 
+    /**
+     * Adds a copied run at the end of its shard's log. If many are uncommitted, it is spilled: only its end stays in
+     * memory, so a lookup of its other entries waits for the disk, as does its commit unless it is {@link #readBack read back}.
+     */
+    void append(Run run);
+
+    /** The index itself, unless committing it takes a spilled run: then the index before that run. */
+    long committableNow(int shard, long index);
+
+    /**
+     * Reads the shard's first few spilled runs. It may wait for the disk, and throw {@link DamagedException}. Once the
+     * loop has run the result, they are no longer spilled.
+     */
+    Runnable readBack(int shard);
+
     void save(int shard, HardState hardState);
 
     /**
@@ -59,7 +78,10 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);
 
-    /** Replaces a damaged copy of committed entries. Returns false unless the run's hashes are those indexed. */
+    /**
+     * Replaces the damaged run that this one begins with. Returns false unless its hashes are those indexed, and it
+     * ends where a stored run does. It may go on past the damaged one, through entries that are committed and synced.
+     */
     boolean repair(SealedBatch batch);
 
     /** Keeps a record that belongs to no shard, for ever. Notes count from 0. */
@@ -122,6 +144,17 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Reads the run that holds an entry, as {@link #entry} does. */
     @Nullable
     SealedBatch run(int shard, long index);
+
+    /**
+     * Reads the entries from an index to the next place where runs end, as one run. Returns null if they make none, as
+     * when they are uncommitted or damaged: {@link #run} then serves. May wait for the disk.
+     */
+    @Nullable
+    Run copy(int shard, long from);
+
+    /** The first and last index of the stored run that holds an entry, or null if there is none. It reads no log. */
+    @Nullable
+    Span span(int shard, long index);
 
     /** How many notes there are. If one was found damaged at start, it and all later ones are gone. */
     int directoryRecordCount();

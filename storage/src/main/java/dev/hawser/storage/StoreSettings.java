@@ -1,5 +1,7 @@
 package dev.hawser.storage;
 
+import dev.hawser.protocol.log.Run;
+
 /**
  * A store's sizes. They may change between starts.
  *
@@ -13,15 +15,16 @@ package dev.hawser.storage;
  * @param reserveBytes the free space below which the store is {@link Store.Health#FULL}
  * @param scrubBytes how much of the log each {@link Store#tick()} has checked
  * @param scrubRestTicks the pause between two passes over the log
+ * @param runEntries copied runs end at multiples of this. Repair needs it to be the same on every node, for ever.
  */
 public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int segmentBytes, int memtableEvents,
-        int mergeWidth, long replayBytes, long reserveBytes, int scrubBytes, int scrubRestTicks) {
+        int mergeWidth, long replayBytes, long reserveBytes, int scrubBytes, int scrubRestTicks, int runEntries) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
 
     /** For a simulated disk: so small that a few dozen entries reach every path. */
     public static final StoreSettings TINY = new StoreSettings(4 * KIB, KIB, 4 * KIB, 16 * KIB, 16, 3, 32 * KIB,
-            16 * KIB, 16 * KIB, 2);
+            16 * KIB, 16 * KIB, 2, 4);
 
     /** Sizes that keep a busy store near {@code bytes} of memory: half on the heap and half outside it. */
     public static StoreSettings forMemory(long bytes) {
@@ -30,12 +33,17 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         int memtableEvents = share(budget, 1024, KIB, 128 * KIB);
         return new StoreSettings(budget / 2, share(budget, 128, 32 * KIB, MIB), share(budget, 32, 128 * KIB, 4 * MIB),
                 share(budget, 1, 16 * MIB, 128 * MIB), memtableEvents, 8, Math.max(3072L * memtableEvents, 16 * MIB),
-                share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600);
+                share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600, Run.MAX_ENTRIES);
     }
 
     /** How many rows of an index file are written and synced at a time. */
     public int indexStepRows() {
         return Math.min(4 * memtableEvents, 8 * KIB);
+    }
+
+    /** The heap for what the index will need of uncommitted runs. Beyond it they are spilled. */
+    public long runSummaryBytes() {
+        return 256L * memtableEvents;
     }
 
     private static int share(long budget, int divisor, int least, int most) {

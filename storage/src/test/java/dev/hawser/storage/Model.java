@@ -3,6 +3,7 @@ package dev.hawser.storage;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
@@ -96,8 +97,14 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
         for (Shard shard : shards.values()) {
             SavedReplica saved = recovered.get(shard.number);
             assertEquals(shard.through(shard.committed).last(), saved.committed());
-            assertEquals(shard.batches.stream().filter(batch -> batch.first().index() > shard.committed)
-                    .map(batch -> batch.entries().stream().map(Entry::position).toList()).toList(), saved.tail());
+            List<SealedBatch> tail = shard.batches.stream().filter(batch -> batch.first().index() > shard.committed)
+                    .toList();
+            assertEquals(tail.size(), saved.tail().size());
+            for (int i = 0; i < tail.size(); i++) {
+                List<Position> found = saved.tail().get(i);
+                boolean spilled = found.equals(List.of(tail.get(i).end()));
+                assertTrue(spilled || found.equals(tail.get(i).entries().stream().map(Entry::position).toList()));
+            }
             List<Position> controls = new ArrayList<>();
             for (Entry entry : shard.entries()) {
                 if (entry.body() instanceof ControlEntry) {

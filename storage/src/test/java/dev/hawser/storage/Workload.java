@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import java.io.IOException;
@@ -84,7 +85,11 @@ final class Workload {
         SealedBatch batch = random.nextInt(12) == 0
                 ? Batches.control(shard.number(), ++term, shard.last())
                 : batches(shard);
-        node.store.append(batch);
+        if (withBlocks && batch.entries().size() > 1 && batch.firstIndex() > shard.last().index()) {
+            node.store.append(Run.of(Batches.CLUSTER, batch));
+        } else {
+            node.store.append(batch);
+        }
         wrote(model.with(shard.plus(batch)));
     }
 
@@ -134,6 +139,9 @@ final class Workload {
     private void commit(Model.Shard shard) {
         long index = random.nextBoolean() ? shard.last().index() : randomBatchEnd(shard);
         if (index > shard.committed()) {
+            while (index % 2 == 0 && node.store.committableNow(shard.number(), index) < index) {
+                node.store.readBack(shard.number()).run();
+            }
             node.store.commit(shard.number(), index);
             shard.through(index).batches().forEach(batch -> everCommitted.add(batch.last().position()));
             model = model.with(shard.withCommit(index));

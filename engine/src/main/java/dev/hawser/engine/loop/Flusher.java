@@ -108,6 +108,7 @@ public final class Flusher {
             case Message.Ack _,Message.Probe _,Message.BlockAck _,Message.SliceEnd _,Message.Credit _ -> 80;
             case Message.Entries entries -> entries.entryWeight();
             case Message.Append append -> append.entryWeight();
+            case Message.Copy copy -> copy.entryWeight();
             case Message.RepairResponse _,Message.Deltas _ -> FRAME_BYTES;
             default -> 2048;
         };

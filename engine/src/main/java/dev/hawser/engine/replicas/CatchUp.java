@@ -72,7 +72,7 @@ public final class CatchUp {
 
     private final Loop loop;
     private final Flusher flusher;
-    private final CatchUpReader reader;
+    final CatchUpReader reader;
     private final Map<Route, Lane> lanes = new TreeMap<>(
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
     private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();

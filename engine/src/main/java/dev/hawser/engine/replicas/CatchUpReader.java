@@ -1,12 +1,16 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.Slice;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
-import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.Stretch;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, unless they were only just appended. */
 final class CatchUpReader {
@@ -29,22 +33,40 @@ final class CatchUpReader {
      * @param pastTerm read on until an entry of a later term than this, even past that size
      */
     Slice read(int shard, long from, long pastTerm, int maxBytes) {
-        List<SealedBatch> batches = new ArrayList<>();
+        // Entries that replace others must arrive in one message, which a run cannot share.
+        boolean inBulk = pastTerm == 0 && loop.directory.level() >= Build.SECOND_LEVEL;
+        List<Stretch> parts = new ArrayList<>();
         try {
             int bytes = 0;
-            for (SealedBatch batch = loop.store.run(shard, from); batch != null;) {
-                batches.add(batch);
-                bytes += batch.weight();
-                boolean enough = batch.last().term() > pastTerm
-                        ? Math.max(bytes, batches.size() * LEAST_RUN_BYTES) >= maxBytes
+            for (Stretch part = read(shard, from, inBulk); part != null;) {
+                parts.add(part);
+                bytes += part.weight();
+                boolean enough = part.end().term() > pastTerm
+                        ? Math.max(bytes, parts.size() * LEAST_RUN_BYTES) >= maxBytes
                         : bytes >= MAX_BATCH_BYTES;
-                batch = enough ? null : loop.store.run(shard, batch.last().index() + 1);
+                part = enough ? null : read(shard, part.end().index() + 1, inBulk);
             }
         } catch (DamagedException damage) {
             repairs.found(damage);
         }
-        Slice slice = new Slice(batches);
+        Slice slice = new Slice(parts);
         loop.counters.add(Counters.Kind.CATCH_UP_BYTES_SENT, slice.bytes());
         return slice;
+    }
+
+    private @Nullable Stretch read(int shard, long from, boolean inBulk) {
+        Run run = inBulk ? loop.store.copy(shard, from) : null;
+        return run != null ? run : loop.store.run(shard, from);
+    }
+
+    /** As {@link Store#readBack}, but null if a run is damaged. */
+    @Nullable
+    Runnable readBack(int shard) {
+        try {
+            return loop.store.readBack(shard);
+        } catch (DamagedException damage) {
+            repairs.found(damage);
+            return null;
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.consensus.RaftLog;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -9,6 +10,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
@@ -119,26 +121,36 @@ public final class Repairs {
         List<Integer> others = Objects.requireNonNull(loop.directory.voters(place.shard, generation)).stream()
                 .filter(node -> node != loop.self()).toList();
         if (!others.isEmpty()) {
-            flusher.send(others.get(turn % others.size()), new Message.RepairRequest(place.shard, place.index));
+            flusher.send(others.get(turn % others.size()), requestFor(place));
         }
     }
 
-    void onRepairRequest(int from, Message.RepairRequest repairRequest) {
-        if (serving == MAX_SERVING || repairRequest.index() == 0 || !loop.platform.hasRoom(from)) {
+    /** Entries that were copied here as one run may lie apart at a peer. */
+    private Message requestFor(Place place) {
+        Store.Span span = loop.store.span(place.shard, place.index);
+        return span != null && span.first() < span.last() && loop.directory.level() >= Build.SECOND_LEVEL
+                ? new Message.RunRepairRequest(place.shard, span.first())
+                : new Message.RepairRequest(place.shard, place.index);
+    }
+
+    /** {@code asRun} asks for all from that index to its run's end. */
+    void onRepairRequest(int from, int shard, long index, boolean asRun) {
+        if (serving == MAX_SERVING || index == 0 || !loop.platform.hasRoom(from)) {
             return;
         }
         serving++;
-        loop.<@Nullable SealedBatch>offload(() -> read(repairRequest), batch -> {
+        loop.<@Nullable SealedBatch>offload(() -> read(shard, index, asRun), batch -> {
             serving--;
             if (batch != null) {
-                flusher.send(from, new Message.RepairResponse(repairRequest.shard(), batch));
+                flusher.send(from, new Message.RepairResponse(shard, batch));
             }
         });
     }
 
-    private @Nullable SealedBatch read(Message.RepairRequest repairRequest) {
+    private @Nullable SealedBatch read(int shard, long index, boolean asRun) {
         try {
-            return loop.store.run(repairRequest.shard(), repairRequest.index());
+            Run run = asRun ? loop.store.copy(shard, index) : null;
+            return run != null ? run.batch() : loop.store.run(shard, index);
         } catch (DamagedException damage) {
             found(damage);
             return null;
@@ -160,13 +172,29 @@ public final class Repairs {
             // The hashes do not cover the seal, and a sealed batch under any other node's could never be sent on or audited.
             if (batch.seal().node() != leader) {
                 loop.counters.rejections().count(from, Rejection.NOT_LEADER);
-            } else if (!loop.store.repair(batch)) {
-                loop.counters.rejections().count(from, Rejection.CONFLICT);
-            } else if (wanted.keySet().removeIf(covered)) {
-                loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, batch.entries().size());
+            } else {
+                wanted.keySet().stream().filter(covered).toList().forEach(place -> patch(place, batch, from));
                 wantMore();
             }
         });
+    }
+
+    /** A true batch may not serve yet: the peer may have cut its log elsewhere, past what is committed here. */
+    private void patch(Place place, SealedBatch batch, int from) {
+        Store.Span span = wanted.containsKey(place) ? loop.store.span(place.shard, place.index) : null;
+        if (span == null) {
+            return;
+        }
+        if (loop.store.repair(batch.from(span.first()))) {
+            wanted.keySet().removeIf(
+                    each -> each.shard == place.shard && each.index >= span.first() && each.index <= span.last());
+            loop.counters.add(Counters.Kind.ENTRIES_REPAIRED, span.last() - span.first() + 1);
+            return;
+        }
+        Store.Slot own = loop.store.slot(place.shard, place.index);
+        if (own != null && !own.position().equals(batch.from(place.index).first().position())) {
+            loop.counters.rejections().count(from, Rejection.CONFLICT);
+        }
     }
 
     /** Who led the batch's term, as the first entry of that term in this log says; 0 if that cannot be read. */

@@ -25,6 +25,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Vouch;
@@ -150,6 +151,28 @@ public final class ReplicaHost implements Host, Peers {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, batch.entries().size());
         loop.counters.add(Counters.Kind.BYTES_STORED, batch.weight());
         loop.store.append(batch);
+    }
+
+    @Override
+    public void append(Run run) {
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, run.size());
+        loop.counters.add(Counters.Kind.BYTES_STORED, run.entries().encodedBytes());
+        loop.store.append(run);
+    }
+
+    @Override
+    public long committableNow(int shard, long index) {
+        return loop.store.committableNow(shard, index);
+    }
+
+    @Override
+    public void readBack(int shard, Consumer<Boolean> then) {
+        loop.<@Nullable Runnable>offload(() -> catchUp.reader.readBack(shard), restore -> {
+            if (restore != null) {
+                restore.run();
+            }
+            then.accept(restore != null);
+        });
     }
 
     @Override

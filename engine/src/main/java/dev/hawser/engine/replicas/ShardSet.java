@@ -115,7 +115,11 @@ public final class ShardSet {
         }
         return switch (message) {
             case Message.RepairRequest repairRequest -> {
-                repairs.onRepairRequest(verified.from().node(), repairRequest);
+                repairs.onRepairRequest(verified.from().node(), shard.id, repairRequest.index(), false);
+                yield null;
+            }
+            case Message.RunRepairRequest repairRequest -> {
+                repairs.onRepairRequest(verified.from().node(), shard.id, repairRequest.from(), true);
                 yield null;
             }
             case Message.RepairResponse repairResponse -> {

@@ -12,6 +12,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
@@ -146,6 +147,7 @@ public final class Gate {
         return switch (message) {
             case Message.Ack ack -> ack.synced().term() > ack.term() ? Rejection.FALSE_ACK : null;
             case Message.Append append -> checkAppend(append);
+            case Message.Copy copy -> checkCopy(copy);
             case Message.Entries entries -> checkBlock(from, entries);
             case Message.AnnounceTerm announce -> checkProof(announce.shard(), announce.proof());
             case Message.VoteRequest voteRequest -> checkVoteRequest(from, voteRequest);
@@ -168,7 +170,8 @@ public final class Gate {
             // It counts only where its root is that of a block which this node has verified.
             case Message.BlockAck _ -> null;
             // These claim nothing.
-            case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.Pull _ -> null;
+            case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
+                null;
             // These only pace a copy.
             case Message.SliceEnd _,Message.Credit _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.
@@ -212,13 +215,36 @@ public final class Gate {
         if (outsider != null) {
             return outsider;
         }
-        if (!leavesRoom(block.firstVersion(entry) + block.events(entry) - 1, block.index(entry))) {
+        if (!leavesRoom(block, entry)) {
             return Rejection.MALFORMED;
         }
+        return belongs(block, entry) ? null : Rejection.WRONG_SHARD;
+    }
+
+    private boolean belongs(Block block, int entry) {
         WireReader names = block.names(entry);
-        return membership.belongs(block.shard(entry), block.tenantId(entry), names.string(), names.string())
-                ? null
-                : Rejection.WRONG_SHARD;
+        return membership.belongs(block.shard(entry), block.tenantId(entry), names.string(), names.string());
+    }
+
+    /** As {@link #checkAppend}. That the entries form one chain of one term is in a run's encoding. */
+    private @Nullable Rejection checkCopy(Message.Copy copy) {
+        Run run = copy.run();
+        Position end = run.end();
+        if (run.shard() != copy.shard()) {
+            return Rejection.WRONG_SHARD;
+        } else if (end.term() > copy.term()) {
+            return Rejection.UNPROVEN_TERM;
+        } else if (run.weight() > SealedBatch.MAX_WEIGHT) {
+            return Rejection.MALFORMED;
+        }
+        for (int entry = 0; entry < run.size(); entry++) {
+            if (!leavesRoom(run.entries(), entry)) {
+                return Rejection.MALFORMED;
+            } else if (end.term() == copy.term() && !belongs(run.entries(), entry)) {
+                return Rejection.WRONG_SHARD;
+            }
+        }
+        return proofs.check(run.seal(), end.hash());
     }
 
     /** The append that each entry of a verified block stands for. It is as verified as the block. */
@@ -232,6 +258,10 @@ public final class Gate {
                     new Message.Append(batch.shard(), batch.first().term(), List.of(batch)),
                     verified.costSignature() && entry == entries.skipped().nextClearBit(0), verified::isFromMemberOf);
         };
+    }
+
+    private static boolean leavesRoom(Block block, int entry) {
+        return leavesRoom(block.firstVersion(entry) + block.events(entry) - 1, block.index(entry));
     }
 
     /** Later leaders count on from a version, so it must leave them room for as long as the log can grow. */

@@ -5,6 +5,7 @@ import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
 import dev.hawser.peer.message.Message.BlockAck;
 import dev.hawser.peer.message.Message.CheckpointMessage;
+import dev.hawser.peer.message.Message.Copy;
 import dev.hawser.peer.message.Message.CosignRequest;
 import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Credit;
@@ -16,6 +17,7 @@ import dev.hawser.peer.message.Message.RepairRequest;
 import dev.hawser.peer.message.Message.RepairResponse;
 import dev.hawser.peer.message.Message.Report;
 import dev.hawser.peer.message.Message.Resign;
+import dev.hawser.peer.message.Message.RunRepairRequest;
 import dev.hawser.peer.message.Message.SliceEnd;
 import dev.hawser.peer.message.Message.VoteRequest;
 import dev.hawser.peer.message.Message.VoteResponse;
@@ -118,6 +120,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case BlockAck m -> m.root().write(out.u8(17)).bytes(m.excluded().toByteArray());
             case SliceEnd m -> out.u8(24).number(m.id()).u8(m.urgency().ordinal());
             case Credit m -> out.u8(25).number(m.id()).number(m.sliceBytes());
+            case Copy m -> m.run().write(start(18, m, out).number(m.term()));
+            case RunRepairRequest m -> start(19, m, out).number(m.from());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -157,6 +161,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 17 -> new BlockAck(Hash.read(in), readEntrySet(in));
             case 24 -> new SliceEnd(in.number(), in.choice(List.of(Urgency.values())));
             case 25 -> new Credit(in.number(), in.smallNumber());
+            case 18 -> new Copy(Shards.read(in), in.number(), entries.readRun(in));
+            case 19 -> new RunRepairRequest(Shards.read(in), in.number());
             default -> null;
         };
     }

@@ -4,6 +4,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.wire.WireReader;
 import java.util.function.Function;
@@ -29,6 +30,12 @@ final class FrameEntries implements Function<WireReader, Entry> {
         Block block = Block.read(cluster, in);
         weigh(block.weight());
         return block;
+    }
+
+    Run readRun(WireReader in) {
+        Run run = Run.read(cluster, in);
+        weigh(run.weight());
+        return run;
     }
 
     private void weigh(int more) {

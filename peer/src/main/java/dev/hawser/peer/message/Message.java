@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
@@ -39,6 +40,14 @@ public sealed interface Message {
                 weight += batch.weight();
             }
             return weight;
+        }
+    }
+
+    /** Stands for an {@link Append} of one sealed batch, to a member that is behind. From level 2. */
+    record Copy(int shard, long term, Run run) implements ForShard {
+        @Override
+        public int entryWeight() {
+            return run.weight();
         }
     }
 
@@ -116,7 +125,10 @@ public sealed interface Message {
     /** Asks for the sealed batch that holds a committed entry, because the sender's copy is damaged. */
     record RepairRequest(int shard, long index) implements ForShard {}
 
-    /** Answers a {@link RepairRequest}. */
+    /** The same for the entries from an index to their run's end, which the receiver may hold apart. From level 2. */
+    record RunRepairRequest(int shard, long from) implements ForShard {}
+
+    /** Answers a {@link RepairRequest} or a {@link RunRepairRequest}. */
     record RepairResponse(int shard, SealedBatch batch) implements ForShard {
         @Override
         public int entryWeight() {

@@ -20,7 +20,7 @@ public final class Block {
     public static final int MAX_ENTRIES = 1 << 10;
 
     private static final int ENTRY_WEIGHT = 96;
-    private static final int EVENT_WEIGHT = 96;
+    static final int EVENT_WEIGHT = 96;
 
     // The words of an entry's row.
     static final int END = 0;
@@ -99,7 +99,8 @@ public final class Block {
     public static Block read(Hash cluster, WireReader in) {
         int count = in.smallNumber();
         WireReader.require(count >= 1 && count <= MAX_ENTRIES, "bad number of entries in a block");
-        return new BlockScanner(cluster, in.bytes(), count).scan();
+        byte[] bytes = in.bytes();
+        return new BlockScanner(cluster, bytes, bytes.length, count).scan();
     }
 
     public void write(WireWriter out) {
@@ -166,6 +167,11 @@ public final class Block {
     /** Copies the entry's previous hash, its owner tag and its body's digest: twelve words. */
     public void copyDigests(int entry, long[] to) {
         System.arraycopy(rows, entry * WORDS + PREVIOUS, to, 0, 3 * MerkleTree.WORDS);
+    }
+
+    Header header(int entry) {
+        return new Header(shard(entry), term(entry), index(entry), previous(entry),
+                Hash.at(rows, entry * WORDS + OWNER_TAG), Hash.at(rows, entry * WORDS + BODY_DIGEST));
     }
 
     public long firstVersion(int entry) {

@@ -5,6 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,11 +25,11 @@ final class BlockScanner {
     private final BatchLayout layout = new BatchLayout();
     private final List<Hash> digests = new ArrayList<>();
 
-    BlockScanner(Hash cluster, byte[] bytes, int count) {
+    BlockScanner(Hash cluster, byte[] bytes, int length, int count) {
         this.cluster = cluster;
         this.bytes = bytes;
-        in = new WireReader(bytes);
-        WireReader.require(count <= bytes.length / Hash.BYTES, "truncated");
+        in = new WireReader(ByteBuffer.wrap(bytes, 0, length));
+        WireReader.require(count <= length / Hash.BYTES, "truncated");
         rows = new long[count * Block.WORDS];
         hashes = new long[count * MerkleTree.WORDS];
         keys = new long[2 * count];

@@ -51,7 +51,21 @@ public final class Entry {
     }
 
     public void write(WireWriter out) {
-        body.write(header.previous().write(Shards.write(shard(), out).number(term()).number(index())));
+        body.write(writeLink(header, out));
+    }
+
+    /** Writes what comes before the body. */
+    static WireWriter writeLink(Header header, WireWriter out) {
+        return header.previous().write(Shards.write(header.shard(), out).number(header.term()).number(header.index()));
+    }
+
+    /** Passes over what {@link #writeLink} wrote. */
+    static WireReader skipLink(WireReader in) {
+        Shards.read(in);
+        in.number();
+        in.number();
+        in.skip(Hash.BYTES);
+        return in;
     }
 
     public static Entry read(Hash cluster, WireReader in) {

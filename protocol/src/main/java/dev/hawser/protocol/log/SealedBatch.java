@@ -2,6 +2,7 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.function.Function;
  * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
  * It is sent, stored and dropped whole. A {@link ControlEntry} is always alone in its batch.
  */
-public record SealedBatch(List<Entry> entries, Seal seal) {
+public record SealedBatch(List<Entry> entries, Seal seal) implements Stretch {
     public static final int MAX_ENTRIES = 4096;
     /** Above the largest append or order, and small enough that any batch fits a frame after a full catch-up message. */
     public static final int MAX_WEIGHT = 7 << 19;
@@ -33,6 +34,29 @@ public record SealedBatch(List<Entry> entries, Seal seal) {
         return new SignedHead(last().header(), seal);
     }
 
+    /** Its entries from an index on, which the same seal covers. */
+    public SealedBatch from(long index) {
+        return index <= firstIndex()
+                ? this
+                : new SealedBatch(entries.subList((int) (index - firstIndex()), entries.size()), seal);
+    }
+
+    @Override
+    public long firstIndex() {
+        return first().index();
+    }
+
+    @Override
+    public Position end() {
+        return last().position();
+    }
+
+    @Override
+    public long timeMillis() {
+        return last().body() instanceof EventBatch eventBatch ? eventBatch.timeMillis() : 0;
+    }
+
+    @Override
     public int weight() {
         int weight = OVERHEAD_WEIGHT;
         for (Entry entry : entries) {

@@ -4,6 +4,7 @@ import dev.hawser.api.Event;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
@@ -11,6 +12,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Ballot;
@@ -20,6 +22,7 @@ import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vote;
 import dev.hawser.sim.world.World;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +53,21 @@ public final class Forger {
         return new SealedBatch(List.of(entry), sealer.seal(entry.hash()));
     }
 
+    /** A chain of these bodies, with a seal on the last. */
+    public Run run(Signer sealer, int shard, long term, Position after, List<? extends Body> bodies) {
+        List<Entry> entries = chain(world.cluster(), shard, term, after, bodies);
+        return Run.of(world.cluster(), new SealedBatch(entries, sealer.seal(entries.getLast().hash())));
+    }
+
+    static List<Entry> chain(Hash cluster, int shard, long term, Position after, List<? extends Body> bodies) {
+        List<Entry> entries = new ArrayList<>();
+        for (Body body : bodies) {
+            Position before = entries.isEmpty() ? after : entries.getLast().position();
+            entries.add(new Entry(cluster, shard, term, before.index() + 1, before.hash(), body));
+        }
+        return entries;
+    }
+
     /** The runs' entries as one block, with none skipped. */
     public Message.Entries block(Signer sealer, List<SealedBatch> batches) {
         Block block = Block.of(world.cluster(), batches.stream().flatMap(batch -> batch.entries().stream()).toList());
@@ -75,6 +93,8 @@ public final class Forger {
         return switch (message) {
             case Message.Append m -> new Message.Append(m.shard(), m.term(),
                     m.batches().stream().map(batch -> signAs(signer, batch)).toList());
+            case Message.Copy m ->
+                new Message.Copy(m.shard(), m.term(), Run.of(world.cluster(), signAs(signer, m.run().batch())));
             case Message.Entries m -> new Message.Entries(m.block(), signer.seal(m.block().root()), m.skipped());
             case Message.RepairResponse m -> new Message.RepairResponse(m.shard(), signAs(signer, m.batch()));
             case Message.VoteResponse m ->

@@ -15,6 +15,7 @@ import dev.hawser.sim.world.Watcher;
 import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
 import dev.hawser.storage.Store;
+import dev.hawser.wire.MalformedException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ import java.util.stream.IntStream;
  */
 public final class Liar implements Watcher {
     /** Fields that a signature or a hash covers. A lie in one that is not signed again must be rejected. */
-    private static final Pattern PROVED = Pattern.compile("(Append|VoteResponse|Cosignature|CheckpointMessage"
+    private static final Pattern PROVED = Pattern.compile("(Append|Copy|VoteResponse|Cosignature|CheckpointMessage"
             + "|Entries\\.(block|seal)|RepairResponse|Vouched|AnnounceTerm\\.proof"
             + "|VoteRequest\\.(signedHead|headTerm|basis|ballot\\.(shard|term|preVote|last)))\\.[.\\w]*"
             + "|VoteRequest\\.shard");
@@ -120,6 +121,7 @@ public final class Liar implements Watcher {
         if (boot.node() == liar.node && dice.oneIn(8)) {
             int to = dice.pick(world.history.configuration(batch.shard()).voters());
             sent(boot, to, new Message.RepairRequest(batch.shard(), batch.first().index()));
+            sent(boot, to, new Message.RunRepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RepairResponse(batch.shard(), batch));
         }
     }
@@ -154,15 +156,16 @@ public final class Liar implements Watcher {
             told = (Message) lie.tell().get();
             signed = dice.oneIn(3) && !wouldBetray(told) ? forger.signAs(liar.signer(), told) : null;
             frame = forger.frame(signed == null ? told : signed);
-        } catch (IllegalArgumentException noEncoding) {
-            // A negative number, for which the format has no bytes.
+        } catch (IllegalArgumentException | MalformedException noEncoding) {
+            // A negative or overflowing number, for which the format has no bytes.
             return;
         }
         tally.fields.add(lie.field());
         Supplier<String> what = () -> "a " + (signed == null ? "" : "signed ") + "lie in " + (own ? "its own " : "")
                 + lie.field();
         // A changed term may be another that the liar leads, and a path's two branches may be the same statement.
-        boolean mayBeTrue = lie.field().endsWith(".turns") || (lie.field().equals("Append.term") && wouldBetray(told));
+        boolean mayBeTrue = lie.field().endsWith(".turns")
+                || (lie.field().matches("(Append|Copy)\\.term") && wouldBetray(told));
         if (signed == null && !mayBeTrue && PROVED.matcher(lie.field()).matches()) {
             mustReject(injector, self, frame, what);
         } else {
@@ -173,6 +176,7 @@ public final class Liar implements Watcher {
     private boolean wouldBetray(Message message) {
         return switch (message) {
             case Message.Append append -> terms.contains(append.term());
+            case Message.Copy copy -> terms.contains(copy.term());
             case Message.Entries entries ->
                 IntStream.range(0, entries.block().size()).mapToLong(entries.block()::term).anyMatch(terms::contains);
             case Message.RepairResponse repairResponse -> repairResponse.batch().seal().node() == liar.node;

@@ -1,10 +1,14 @@
 package dev.hawser.sim.hostile;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.wire.WireReader;
@@ -48,6 +52,9 @@ public final class Lies {
     /** A block's fields. Its bytes and its root are worked out from them. */
     public record BlockFields(List<Entry> entries) {}
 
+    /** A run's fields. Each entry's index, link and header are worked out from them. */
+    public record RunFields(int shard, long term, long firstIndex, Hash previous, List<Body> bodies, Seal seal) {}
+
     private final Hash cluster;
     private final Dice dice;
 
@@ -73,6 +80,10 @@ public final class Lies {
             case Block block -> collect(field,
                     new BlockFields(IntStream.range(0, block.size()).mapToObj(block::entry).toList()),
                     changed -> rebuild.apply(block((BlockFields) changed)), lies);
+            case Run run -> collect(field,
+                    new RunFields(run.shard(), run.end().term(), run.firstIndex(), run.entries().previous(0),
+                            run.batch().entries().stream().map(Entry::body).toList(), run.seal()),
+                    changed -> rebuild.apply(run((RunFields) changed)), lies);
             case List<?> items -> collectItems(field, items, rebuild, lies);
             case Record _,UnsequencedAppend _ when !(value instanceof Hash || value instanceof Id128) -> {
                 Anatomy anatomy = ANATOMIES.computeIfAbsent(value.getClass(), Lies::anatomy);
@@ -157,6 +168,15 @@ public final class Lies {
             throw new IllegalArgumentException("a block without entries has no root");
         }
         return Block.of(cluster, fields.entries);
+    }
+
+    private Run run(RunFields fields) {
+        if (fields.bodies.isEmpty()) {
+            throw new IllegalArgumentException("a run without entries has no start");
+        }
+        Position before = new Position(fields.term, fields.firstIndex - 1, fields.previous);
+        return Run.of(cluster,
+                new SealedBatch(Forger.chain(cluster, fields.shard, fields.term, before, fields.bodies), fields.seal));
     }
 
     private static Anatomy anatomy(Class<?> type) {

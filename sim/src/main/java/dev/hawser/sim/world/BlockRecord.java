@@ -62,6 +62,8 @@ public final class BlockRecord {
                 SealedBatch batch = batch(entries.block(), place, entries.seal());
                 parts.put(place, new Message.Append(batch.shard(), batch.first().term(), List.of(batch)));
             }
+        } else if (message instanceof Message.Copy copy) {
+            parts.put(0, new Message.Append(copy.shard(), copy.term(), List.of(copy.run().batch())));
         } else if (message instanceof Message.BlockAck ack) {
             List<Leaf> leaves = blocks.get(ack.root());
             if (leaves == null) {
@@ -77,7 +79,9 @@ public final class BlockRecord {
     /** The same message, but standing for nothing in that place; or null if it would then stand for nothing at all. */
     @Nullable
     Message without(int place, Message message) {
-        if (message instanceof Message.Entries entries) {
+        if (message instanceof Message.Copy) {
+            return null;
+        } else if (message instanceof Message.Entries entries) {
             BitSet skipped = with(place, entries.skipped());
             return skipped.cardinality() == entries.block().size()
                     ? null

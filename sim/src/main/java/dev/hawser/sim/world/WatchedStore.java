@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -100,6 +101,34 @@ public final class WatchedStore implements Store {
     public void append(SealedBatch batch) {
         record(batch);
         store.append(batch);
+    }
+
+    @Override
+    public void append(Run run) {
+        record(run.batch());
+        world.reach(Landmark.RUN_COPIED, boot);
+        store.append(run);
+    }
+
+    @Override
+    public long committableNow(int shard, long index) {
+        return store.committableNow(shard, index);
+    }
+
+    @Override
+    public Runnable readBack(int shard) {
+        world.reach(Landmark.SPILLED_RUN_READ_BACK, boot);
+        return store.readBack(shard);
+    }
+
+    @Override
+    public @Nullable Run copy(int shard, long from) {
+        return store.copy(shard, from);
+    }
+
+    @Override
+    public @Nullable Span span(int shard, long index) {
+        return store.span(shard, index);
     }
 
     private void record(SealedBatch batch) {

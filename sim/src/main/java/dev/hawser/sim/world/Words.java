@@ -60,6 +60,8 @@ public final class Words {
         return message.getClass().getSimpleName() + shard + switch (message) {
             case Message.Append m -> "term " + m.term() + " " + of(m.batches().getFirst().first().position()) + ".."
                     + of(m.batches().getLast().last().position());
+            case Message.Copy m -> "term " + m.term() + " " + m.run().firstIndex() + ".." + of(m.run().end());
+            case Message.RunRepairRequest m -> "from " + m.from();
             case Message.Ack m -> "term " + m.term() + " " + of(m.synced()) + " " + of(m.incarnation())
                     + (m.resendAfter() < 0 ? "" : " resend after " + m.resendAfter())
                     + (m.wantsProof() ? " wants proof" : "") + (m.echo() == 0 ? "" : " echo");

@@ -5,9 +5,14 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -30,7 +35,19 @@ public final class BatchCodec {
      * @param offsets where each entry starts, and then where the seal does
      * @param seal null if the record refers to its block's
      */
-    public record Decoded(List<Entry> entries, int[] offsets, @Nullable Seal seal) {}
+    public record Decoded(List<Entry> entries, int[] offsets, @Nullable Seal seal) {
+        public BatchSummary summary(LogRecord record) {
+            // A patch may hold more entries than the record that it stands for.
+            int bytes = offsets[entries.size()] < record.storedBytes() ? record.storedBytes() : record.length();
+            return BatchSummary.of(entries, new Log.Place(record.address(), bytes), offsets);
+        }
+
+        /** Whether it is a {@link Run}. Leaders made batches of several entries only in format 1. */
+        public boolean isCopied() {
+            return entries.size() > 1 && entries.getFirst().body() instanceof EventBatch first
+                    && first.unsequenced().format() == BatchFormat.V2;
+        }
+    }
 
     private BatchCodec() {}
 
@@ -51,6 +68,13 @@ public final class BatchCodec {
     public static int begin(Block block, int entry, WireWriter out) {
         int offset = LogRecord.begin(out).number(1).size();
         out.raw(block.bytes(), block.start(entry), block.end(entry) - block.start(entry));
+        return offset;
+    }
+
+    /** The same for a whole run. */
+    public static int begin(Run run, WireWriter out) {
+        int offset = LogRecord.begin(out).number(run.size()).size();
+        out.raw(run.entries().bytes(), 0, run.entries().encodedBytes());
         return offset;
     }
 
@@ -85,13 +109,20 @@ public final class BatchCodec {
             entries.add(Entry.read(cluster, in));
             offsets[i + 1] = LogRecord.HEADER_BYTES + body.position();
         }
-        if (record.kind() == LogRecord.Kind.ENTRY) {
-            return new Decoded(entries, offsets, null);
-        }
+        return new Decoded(entries, offsets,
+                record.kind() == LogRecord.Kind.ENTRY ? null : readSeal(record, offsets[count]));
+    }
+
+    public static Seal readSeal(LogRecord record, int sealAt) {
+        WireReader in = new WireReader(record.bytes().slice(sealAt, record.length() - sealAt));
         int turns = in.smallNumber();
         List<Hash> path = in.list(Integer.SIZE, Hash::read);
         byte[] signature = in.raw(SigningKey.SIGNATURE_BYTES);
-        return new Decoded(entries, offsets, new Seal(KeyCertificate.read(in), signature, turns, path));
+        return new Seal(KeyCertificate.read(in), signature, turns, path);
+    }
+
+    public static long lastIndex(LogRecord record) {
+        return firstIndex(record) + new WireReader(record.body()).number() - 1;
     }
 
     /** Reads only the start of the first entry, and hashes nothing. */

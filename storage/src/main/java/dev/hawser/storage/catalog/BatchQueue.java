@@ -1,6 +1,7 @@
 package dev.hawser.storage.catalog;
 
 import dev.hawser.storage.index.BatchSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -13,6 +14,11 @@ final class BatchQueue {
     private StoredReplica.@Nullable Pending[] ring = new StoredReplica.Pending[FEW];
     private int head;
     private int size;
+    private final RunMemory memory;
+
+    BatchQueue(RunMemory memory) {
+        this.memory = memory;
+    }
 
     boolean isEmpty() {
         return size == 0;
@@ -40,9 +46,11 @@ final class BatchQueue {
             head = 0;
         }
         ring[slot(size++)] = pending;
+        memory.held(pending.batch());
     }
 
     void removeFirst() {
+        memory.released(first().batch());
         ring[head] = null;
         head = slot(1);
         if (--size == 0 && ring.length > FEW * FEW) {
@@ -54,12 +62,38 @@ final class BatchQueue {
     StoredReplica.Pending removeLast() {
         StoredReplica.Pending last = last();
         ring[slot(--size)] = null;
+        memory.released(last.batch());
         return last;
     }
 
     /** The run that holds an entry, or null. */
     @Nullable
     BatchSummary holding(long index) {
+        int at = find(index);
+        return at < 0 ? null : get(at).batch();
+    }
+
+    /** The first few spilled runs that begin by this index. */
+    List<BatchSummary> spilled(long through, int most) {
+        List<BatchSummary> found = new ArrayList<>(0);
+        for (int at = 0; at < size && found.size() < most && get(at).batch().firstIndex() <= through; at++) {
+            if (get(at).batch().isSpilled()) {
+                found.add(get(at).batch());
+            }
+        }
+        return found;
+    }
+
+    /** Puts a run's summary in the place of its spilled one, unless that run has been replaced. */
+    void restore(BatchSummary whole) {
+        int at = find(whole.firstIndex());
+        if (at >= 0 && get(at).batch().isSpilled() && get(at).batch().address() == whole.address()) {
+            ring[slot(at)] = new StoredReplica.Pending(whole, get(at).firstSample(), get(at).endSample());
+            memory.held(whole);
+        }
+    }
+
+    private int find(long index) {
         for (int low = 0, high = size - 1; low <= high;) {
             int middle = (low + high) >>> 1;
             BatchSummary batch = get(middle).batch();
@@ -68,10 +102,10 @@ final class BatchQueue {
             } else if (index > batch.lastIndex()) {
                 low = middle + 1;
             } else {
-                return batch;
+                return middle;
             }
         }
-        return null;
+        return -1;
     }
 
     List<StoredReplica.Pending> toList() {

@@ -48,18 +48,20 @@ public final class Catalog {
 
     public final Hash cluster;
     public final GarbageEstimator garbageEstimator;
+    public final RunMemory runMemory;
     /** By shard, from the directory's at 0. An array, since every entry looks here twice. */
     private volatile AtomicReferenceArray<@Nullable StoredReplica> replicas = new AtomicReferenceArray<>(1);
     /** Their addresses. */
     private final List<Long> directoryRecords;
     private int nextIncarnation;
 
-    public Catalog(Hash cluster, Image image) {
+    public Catalog(Hash cluster, Image image, StoreSettings settings) {
+        runMemory = new RunMemory(settings.runSummaryBytes());
         this.cluster = cluster;
         garbageEstimator = new GarbageEstimator(image.garbageEstimator);
         directoryRecords = new ArrayList<>(image.directoryRecords);
         nextIncarnation = image.nextIncarnation;
-        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica)));
+        image.replicas.forEach(replica -> put(replica.shard(), new StoredReplica(replica, runMemory)));
     }
 
     public synchronized Image image(long address) {
@@ -91,7 +93,10 @@ public final class Catalog {
             replicas().forEach(each -> larger.set(Shards.ordinal(each.shard), each));
             replicas = larger;
         }
-        replicas.set(Shards.ordinal(shard), replica);
+        StoredReplica gone = replicas.getAndSet(Shards.ordinal(shard), replica);
+        if (gone != null) {
+            gone.forgetTail();
+        }
     }
 
     public StoredReplica findOrCreate(int shard) {
@@ -103,7 +108,7 @@ public final class Catalog {
     public StoredReplica adopt(int shard, int incarnation) {
         StoredReplica replica = replica(shard);
         if (replica == null || replica.incarnation != incarnation) {
-            replica = StoredReplica.empty(cluster, shard, incarnation);
+            replica = StoredReplica.empty(cluster, shard, incarnation, runMemory);
             put(shard, replica);
             nextIncarnation = Math.max(nextIncarnation, incarnation + 1);
         }

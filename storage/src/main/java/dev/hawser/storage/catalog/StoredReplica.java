@@ -54,7 +54,7 @@ public final class StoredReplica {
 
     public final int shard;
     public final int incarnation;
-    private final BatchQueue tail = new BatchQueue();
+    private final BatchQueue tail;
     /** Numbers and not a position, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
     private long committedTerm;
@@ -69,7 +69,8 @@ public final class StoredReplica {
     /** As a start would report it, so that it can be written again if its record is damaged. */
     public HardState hardState = HardState.BLANK;
 
-    StoredReplica(Image image) {
+    StoredReplica(Image image, RunMemory memory) {
+        tail = new BatchQueue(memory);
         shard = image.shard;
         incarnation = image.incarnation;
         setCommitted(image.committed);
@@ -80,10 +81,11 @@ public final class StoredReplica {
         image.tail.forEach(tail::add);
     }
 
-    static StoredReplica empty(Hash cluster, int shard, int incarnation) {
+    static StoredReplica empty(Hash cluster, int shard, int incarnation, RunMemory memory) {
         return new StoredReplica(
                 new Image(shard, incarnation, Position.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
-                        false, List.of()));
+                        false, List.of()),
+                memory);
     }
 
     public Image image() {
@@ -141,6 +143,27 @@ public final class StoredReplica {
         tail.add(pending);
     }
 
+    /** The first few spilled runs that begin by this index. */
+    public synchronized List<BatchSummary> spilled(long through, int most) {
+        return tail.spilled(through, most);
+    }
+
+    public synchronized void restore(BatchSummary whole) {
+        tail.restore(whole);
+    }
+
+    /** The uncommitted run that holds an entry, or null. */
+    public synchronized @Nullable BatchSummary pending(long index) {
+        return tail.holding(index);
+    }
+
+    /** Gives back the memory of a replica that is gone. */
+    synchronized void forgetTail() {
+        while (!tail.isEmpty()) {
+            tail.removeLast();
+        }
+    }
+
     /** Each run stays in the tail until {@code indexer} has it, so that a reader always finds it in one of them. */
     public void commit(long index, BiConsumer<StoredReplica, BatchSummary> indexer) {
         while (!tail.isEmpty()) {
@@ -163,6 +186,7 @@ public final class StoredReplica {
         }
     }
 
+    /** For an entry of a spilled run, the location is that of the run's last, which is in the same record. */
     @Nullable
     public Location locate(long index, Index committedEntries) {
         synchronized (this) {

@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -15,8 +16,10 @@ import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} of a node: one shared log, and an index derived from it. See {@code docs/internals/storage.md}. */
 public final class LogStore implements Store {
+    /** About a megabyte, and a millisecond of the loop when they commit. */
+    private static final int RUNS_READ_BACK = 8;
+
     private final Disk disk;
     private final DiskState state;
     private final Catalog catalog;
@@ -39,6 +45,7 @@ public final class LogStore implements Store {
     private final Log log;
     private final Background background;
     private final StoreReader reader;
+    private final RunReader runs;
     private final RecordWriter recordWriter;
     private final Runnable onProgress;
     private volatile long synced;
@@ -57,6 +64,7 @@ public final class LogStore implements Store {
         background = new Background(disk, files, log, recovery, state, settings, host);
         reader = new StoreReader(catalog, index, log.reader(), background::onIndexDamaged,
                 address -> background.mender.found(address, address + 1));
+        runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, settings);
         synced = log.synced();
         recordWriter.open(recovery);
@@ -104,6 +112,29 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public void append(Run run) {
+        recordWriter.append(run);
+    }
+
+    @Override
+    public long committableNow(int shard, long index) {
+        StoredReplica replica = catalog.replica(shard);
+        List<BatchSummary> spilled = replica == null ? List.of() : replica.spilled(index, 1);
+        return spilled.isEmpty() ? index : spilled.getFirst().firstIndex() - 1;
+    }
+
+    @Override
+    public Runnable readBack(int shard) {
+        StoredReplica replica = catalog.replica(shard);
+        if (replica == null) {
+            return () -> {};
+        }
+        List<BatchSummary> whole = replica.spilled(Long.MAX_VALUE, RUNS_READ_BACK).stream()
+                .map(spilled -> reader.batches.whole(shard, spilled)).toList();
+        return () -> whole.forEach(replica::restore);
+    }
+
+    @Override
     public void save(int shard, HardState hardState) {
         recordWriter.save(shard, hardState);
     }
@@ -120,7 +151,7 @@ public final class LogStore implements Store {
 
     @Override
     public boolean repair(SealedBatch batch) {
-        Log.Place place = reader.placeOf(batch);
+        Log.Place place = reader.placeOf(batch, log.synced());
         if (place != null) {
             background.mender.patch(place, Objects.requireNonNull(catalog.replica(batch.shard())).incarnation, batch);
         }
@@ -212,8 +243,15 @@ public final class LogStore implements Store {
 
     @Override
     public @Nullable Slot slot(int shard, long index) {
-        Location location = reader.locate(shard, index);
-        return location == null ? null : new Slot(location.position(), location.owner());
+        try {
+            Location location = reader.locate(shard, index);
+            return location == null ? null : new Slot(location.position(), location.owner());
+        } catch (DamagedException damage) {
+            if (damage.index() == 0) {
+                throw damage;
+            }
+            return null; // A spilled run is damaged. Reading it back to commit it will say so.
+        }
     }
 
     @Override
@@ -244,6 +282,16 @@ public final class LogStore implements Store {
     @Override
     public @Nullable SealedBatch run(int shard, long index) {
         return reader.run(shard, index);
+    }
+
+    @Override
+    public @Nullable Run copy(int shard, long from) {
+        return runs.read(shard, from);
+    }
+
+    @Override
+    public @Nullable Span span(int shard, long index) {
+        return reader.span(shard, index);
     }
 
     @Override

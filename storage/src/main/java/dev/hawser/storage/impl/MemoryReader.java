@@ -47,7 +47,9 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
     }
 
     private Location locate(int shard, long number) {
-        return found(replica(shard).locate(number, index.inMemory()));
+        Location location = found(replica(shard).locate(number, index.inMemory()));
+        require(location.position().index() == number);
+        return location;
     }
 
     private StoredReplica replica(int shard) {

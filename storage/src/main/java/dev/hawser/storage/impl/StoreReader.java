@@ -5,11 +5,13 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexDamagedException;
 import dev.hawser.storage.index.Location;
@@ -35,7 +37,7 @@ final class StoreReader {
     private final Catalog catalog;
     private final Index index;
     private final LogReader log;
-    private final BatchReader batches;
+    final BatchReader batches;
     private final Consumer<IndexDamagedException> onIndexDamaged;
     private final LongConsumer onRecordDamaged;
 
@@ -66,8 +68,26 @@ final class StoreReader {
         return new DamagedException(shard, 0);
     }
 
+    /** Reads the entry's run back if that is spilled, and then may throw {@link DamagedException}. */
     @Nullable
     Location locate(int shard, long entry) {
+        Location location = locateRun(shard, entry);
+        if (location == null || location.position().index() == entry) {
+            return location;
+        }
+        BatchSummary batch = pending(shard, entry);
+        return batch == null ? locateRun(shard, entry) : batches.whole(shard, batch).location(entry);
+    }
+
+    /** The uncommitted run that holds an entry, or null. */
+    @Nullable
+    BatchSummary pending(int shard, long entry) {
+        return this.<@Nullable BatchSummary>ask(shard, null, replica -> replica.pending(entry));
+    }
+
+    /** As {@link StoredReplica#locate}. */
+    @Nullable
+    Location locateRun(int shard, long entry) {
         return this.<@Nullable Location>ask(shard, null, replica -> replica.locate(entry, index));
     }
 
@@ -166,25 +186,48 @@ final class StoreReader {
         return new WireReader(record.body()).bytes();
     }
 
-    /** Where the run that has exactly these entries is stored, if there is one. */
-    Log.@Nullable Place placeOf(SealedBatch batch) {
-        Location first = locate(batch.shard(), batch.first().index());
-        long address = first == null ? StoredReplica.NOWHERE : first.address();
-        long next = batch.first().index();
-        int bytes = 0;
+    Store.@Nullable Span span(int shard, long entry) {
+        long address = addressOf(shard, entry);
+        if (address == StoredReplica.NOWHERE) {
+            return null;
+        }
+        long first = entry;
+        while (addressOf(shard, first - 1) == address) {
+            first--;
+        }
+        long last = entry;
+        while (addressOf(shard, last + 1) == address) {
+            last++;
+        }
+        return new Store.Span(first, last);
+    }
+
+    private long addressOf(int shard, long entry) {
+        Location location = locateRun(shard, entry);
+        return location == null ? StoredReplica.NOWHERE : location.address();
+    }
+
+    /** Where the run is stored that this one can stand in for, if there is one. See {@link Store#repair}. */
+    Log.@Nullable Place placeOf(SealedBatch batch, long syncedTo) {
+        int shard = batch.shard();
+        long end = batch.last().index();
+        Store.Span span = span(shard, batch.firstIndex());
+        if (span == null || span.first() != batch.firstIndex() || addressOf(shard, end) == addressOf(shard, end + 1)) {
+            return null;
+        }
         for (Entry entry : batch.entries()) {
-            Location stored = locate(batch.shard(), next++);
-            if (stored == null || stored.address() != address || !stored.position().equals(entry.position())) {
-                return null;
-            }
-            bytes = stored.offset() + stored.length();
-        }
-        for (long neighbour : new long[]{batch.first().index() - 1, next}) {
-            Location stored = locate(batch.shard(), neighbour);
-            if (stored != null && stored.address() == address) {
+            // The chain vouches for the entries of a spilled run before its last.
+            Location stored = locateRun(shard, entry.index());
+            if (stored == null
+                    || (stored.position().index() == entry.index() && !stored.position().equals(entry.position()))) {
                 return null;
             }
         }
-        return new Log.Place(address, bytes);
+        boolean mayCoverMore = batch.entries().size() <= Run.MAX_ENTRIES && pending(shard, end) == null
+                && addressOf(shard, end) < syncedTo;
+        Location last = locateRun(shard, span.last());
+        return last != null && (end == span.last() || mayCoverMore)
+                ? new Log.Place(last.address(), last.offset() + last.length())
+                : null;
     }
 }

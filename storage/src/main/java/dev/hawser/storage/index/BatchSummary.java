@@ -6,6 +6,7 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.log.Log;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -16,7 +17,8 @@ import java.util.stream.IntStream;
 /**
  * All that the index will need of a run, kept until it commits: about 110 bytes an entry, and no payload.
  *
- * @param words for each entry its location, stream key, first version and event count; then every event's key
+ * @param words for each entry its location, stream key, first version and event count; then every event's key. Of a
+ *     spilled run, only its last entry's location.
  */
 public record BatchSummary(long firstIndex, int entries, long[] words) {
     static final int STREAM_AT = Location.WORDS;
@@ -54,27 +56,61 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
     /** Of one entry of a block, which starts at {@code offset} in its record. */
     public static BatchSummary of(Block block, int entry, Log.Place record, int offset) {
         long[] words = new long[ENTRY_WORDS + 2 * block.events(entry)];
-        new Location(new Position(block.term(entry), block.index(entry), block.hash(entry)),
-                block.tenantId(entry).high(), record.address(), offset, record.bytes() - offset).write(words, 0);
-        Id128 stream = block.streamKey(entry);
-        words[STREAM_AT] = stream.high();
-        words[STREAM_AT + 1] = stream.low();
-        words[VERSION_AT] = block.firstVersion(entry);
-        words[EVENTS_AT] = block.events(entry);
+        describe(block, entry, record.address(), offset, record.bytes() - offset, words, 0);
         block.copyEventKeys(entry, words, ENTRY_WORDS);
         return new BatchSummary(block.index(entry), 1, words);
+    }
+
+    /** Of a run whose first entry starts at {@code offset} in its record. */
+    public static BatchSummary of(Run run, Log.Place record, int offset) {
+        Block block = run.entries();
+        int keyAt = run.size() * ENTRY_WORDS;
+        long[] words = new long[keyAt + 2 * IntStream.range(0, run.size()).map(block::events).sum()];
+        for (int entry = 0; entry < run.size(); entry++) {
+            int start = offset + block.start(entry);
+            int end = entry + 1 < run.size() ? offset + block.end(entry) : record.bytes();
+            describe(block, entry, record.address(), start, end - start, words, entry * ENTRY_WORDS);
+            block.copyEventKeys(entry, words, keyAt);
+            keyAt += 2 * block.events(entry);
+        }
+        return new BatchSummary(run.firstIndex(), run.size(), words);
+    }
+
+    private static void describe(Block block, int entry, long address, int offset, int length, long[] words, int at) {
+        new Location(new Position(block.term(entry), block.index(entry), block.hash(entry)),
+                block.tenantId(entry).high(), address, offset, length).write(words, at);
+        Id128 stream = block.streamKey(entry);
+        words[at + STREAM_AT] = stream.high();
+        words[at + STREAM_AT + 1] = stream.low();
+        words[at + VERSION_AT] = block.firstVersion(entry);
+        words[at + EVENTS_AT] = block.events(entry);
+    }
+
+    /** Enough to link the next run to it, and to read it back. */
+    public BatchSummary spilled() {
+        int last = (entries - 1) * ENTRY_WORDS;
+        return new BatchSummary(firstIndex, entries, Arrays.copyOfRange(words, last, last + Location.WORDS));
+    }
+
+    public boolean isSpilled() {
+        return words.length == Location.WORDS;
     }
 
     public long lastIndex() {
         return firstIndex + entries - 1;
     }
 
+    /** A spilled run gives its last entry's location for every index. */
     public Location location(long index) {
-        return Location.read(words, (int) (index - firstIndex) * ENTRY_WORDS, index);
+        return isSpilled()
+                ? Location.read(words, 0, lastIndex())
+                : Location.read(words, (int) (index - firstIndex) * ENTRY_WORDS, index);
     }
 
+    /** Of a spilled run, only the last. */
     public List<Position> positions() {
-        return IntStream.range(0, entries).mapToObj(entry -> location(firstIndex + entry).position()).toList();
+        return IntStream.range(isSpilled() ? entries - 1 : 0, entries)
+                .mapToObj(entry -> location(firstIndex + entry).position()).toList();
     }
 
     public long address() {
@@ -83,7 +119,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
 
     /** Only a {@link ControlEntry} entry has no events. */
     public boolean isControl() {
-        return events() == 0;
+        return !isSpilled() && events() == 0;
     }
 
     int events() {

@@ -5,8 +5,12 @@ import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.disk.Checksums;
+import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.WireReader;
@@ -39,13 +43,41 @@ public final class BatchReader {
     /** Returns null if its block's seal is damaged. */
     @Nullable
     SealedBatch of(LogRecord record, BatchCodec.Decoded decoded) {
-        if (decoded.seal() != null) {
-            return new SealedBatch(decoded.entries(), decoded.seal());
+        Seal seal = decoded.seal() != null ? decoded.seal() : sealFromBlock(record);
+        return seal == null ? null : new SealedBatch(decoded.entries(), seal);
+    }
+
+    /** The seal on an entry of this length. Null if it is damaged, or the entry is not the last of its run. */
+    public @Nullable Seal sealOn(Location entry, int length) {
+        LogRecord record = log.record(entry.address());
+        if (record == null || !record.kind().holdsEntries()
+                || BatchCodec.lastIndex(record) != entry.position().index()) {
+            return null;
         }
+        return record.kind() == LogRecord.Kind.ENTRY
+                ? sealFromBlock(record)
+                : BatchCodec.readSeal(record, entry.offset() + length);
+    }
+
+    private @Nullable Seal sealFromBlock(LogRecord record) {
         Tree block = treeAt(BatchCodec.sealAddress(record));
-        return block == null
-                ? null
-                : new SealedBatch(decoded.entries(), block.tree.seal(BatchCodec.leaf(record), block.onRoot));
+        return block == null ? null : block.tree.seal(BatchCodec.leaf(record), block.onRoot);
+    }
+
+    /** Reads a summary back if it is spilled. Throws {@link DamagedException} for the run's last entry if it cannot. */
+    public BatchSummary whole(int shard, BatchSummary kept) {
+        if (!kept.isSpilled()) {
+            return kept;
+        }
+        Location last = kept.location(kept.lastIndex());
+        LogRecord record = log.record(last.address());
+        BatchCodec.Decoded decoded = record == null ? null : BatchCodec.decode(cluster, record);
+        if (decoded == null || decoded.entries().size() < kept.entries()
+                || !decoded.entries().get(kept.entries() - 1).position().equals(last.position())) {
+            throw new DamagedException(shard, kept.lastIndex());
+        }
+        return BatchSummary.of(decoded.entries().subList(0, kept.entries()),
+                new Log.Place(last.address(), last.offset() + last.length()), decoded.offsets());
     }
 
     private @Nullable Tree treeAt(long address) {

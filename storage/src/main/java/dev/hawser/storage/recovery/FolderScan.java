@@ -150,7 +150,8 @@ public final class FolderScan {
     }
 
     private Catalog emptyCatalog() {
-        return new Catalog(cluster(), Catalog.Image.empty(StoreSettings.forMemory(Long.MAX_VALUE)));
+        StoreSettings settings = StoreSettings.forMemory(Long.MAX_VALUE);
+        return new Catalog(cluster(), Catalog.Image.empty(settings), settings);
     }
 
     private LogRecord recordAt(long address) throws IOException {

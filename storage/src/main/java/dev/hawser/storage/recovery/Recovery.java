@@ -79,7 +79,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             this.settings = settings;
             this.indexer = indexer;
             this.from = from;
-            catalog = new Catalog(files.identity().cluster(), from.catalog());
+            catalog = new Catalog(files.identity().cluster(), from.catalog(), settings);
             reader = new LogReader(files);
             batches = new BatchReader(catalog.cluster, reader);
         }
@@ -108,7 +108,8 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             return new Recovery(catalog, indexer, end, losses.fresh, losses.all, replicas, damaged || filledMemtable);
         }
 
-        private void index(StoredReplica replica, BatchSummary batch) {
+        private void index(StoredReplica replica, BatchSummary kept) {
+            BatchSummary batch = batches.whole(replica.shard, kept);
             if (!indexer.index.hasRoomFor(batch)) {
                 indexer.freeze(batch, null);
                 filledMemtable = true;

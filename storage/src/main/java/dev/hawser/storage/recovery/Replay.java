@@ -7,7 +7,6 @@ import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.GarbageEstimator;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
-import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.WireReader;
 import java.util.function.BiConsumer;
@@ -42,10 +41,8 @@ final class Replay {
         if (replica.canTake(decoded.entries().getFirst())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
-            catalog.add(replica,
-                    BatchSummary.of(decoded.entries(), new Log.Place(record.address(), record.storedBytes()),
-                            decoded.offsets()),
-                    end);
+            BatchSummary batch = decoded.summary(record);
+            catalog.add(replica, decoded.isCopied() ? catalog.runMemory.fit(batch) : batch, end);
         } else {
             catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);
         }

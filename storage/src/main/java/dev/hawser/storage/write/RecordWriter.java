@@ -5,6 +5,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.StoreSettings;
@@ -16,6 +17,7 @@ import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.maintenance.Background;
+import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.wire.WireWriter;
 import java.util.function.BiConsumer;
@@ -28,6 +30,7 @@ public final class RecordWriter {
     private final Log log;
     private final Catalog catalog;
     private final Indexer indexer;
+    private final BatchReader batches;
     private final Background background;
     private final StoreSettings settings;
     private final BiConsumer<StoredReplica, BatchSummary> indexBatch = this::index;
@@ -43,6 +46,7 @@ public final class RecordWriter {
         this.settings = settings;
         catalog = recovered.catalog();
         indexer = recovered.indexer();
+        batches = new BatchReader(catalog.cluster, log.reader());
         frozenAt = indexer.manifestAddress();
     }
 
@@ -64,6 +68,17 @@ public final class RecordWriter {
         int[] offsets = BatchCodec.encode(batch, scratch);
         Log.Place place = appendEntries(LogRecord.Kind.RUN, replica, scratch.size() - offsets[batch.entries().size()]);
         catalog.add(replica, BatchSummary.of(batch.entries(), place, offsets), place.address() + place.bytes());
+    }
+
+    public void append(Run run) {
+        StoredReplica replica = replicaToExtend(run.shard());
+        Invariant.check(replica.canTake(run.firstIndex(), run.entries().term(0), run.entries().previous(0)),
+                "a run follows the commit or an uncommitted run");
+        int offset = BatchCodec.begin(run, scratch);
+        BatchCodec.writeSeal(run.seal(), scratch);
+        Log.Place place = appendEntries(LogRecord.Kind.RUN, replica, 0);
+        catalog.add(replica, catalog.runMemory.fit(BatchSummary.of(run, place, offset)),
+                place.address() + place.bytes());
     }
 
     public void append(Block block, int entry, BlockSeal seal) {
@@ -121,7 +136,8 @@ public final class RecordWriter {
         Invariant.check(index <= (replica == null ? 0 : replica.committedIndex()), "a commit is the end of a run");
     }
 
-    private void index(StoredReplica replica, BatchSummary batch) {
+    private void index(StoredReplica replica, BatchSummary kept) {
+        BatchSummary batch = batches.whole(replica.shard, kept);
         if (!indexer.index.hasRoomFor(batch)) {
             freeze(batch);
         }

@@ -1,0 +1,231 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.STREAM;
+import static dev.hawser.sim.scenarios.Stage.TENANT;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Request;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.sim.world.Landmark;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.Store;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** History is copied in runs, of up to four entries here, so replicas cut the same log in different places. */
+class CopiedRunsTest {
+    /** An append, and the index that it got. */
+    private record Written(Request.Append append, long index) {}
+
+    private static List<Written> write(Stage s, int entries) {
+        return IntStream.range(0, entries).mapToObj(_ -> write(s, s.newAppend())).toList();
+    }
+
+    private static Written write(Stage s, Request.Append append) {
+        s.commit(s.nodes, append);
+        return new Written(append, s.world.history.log(0).size());
+    }
+
+    /** Until its links have closed, so that they deliver nothing later. */
+    private static void cutOff(Stage s, Machine... side) {
+        s.isolate(side);
+        s.run(3 * SECOND);
+    }
+
+    private static Store.Span span(Machine machine, Written entry) {
+        return machine.boot().store().span(0, entry.index);
+    }
+
+    private static long repaired(Machine machine) {
+        return machine.boot().engine().counters().get(Counters.Kind.ENTRIES_REPAIRED);
+    }
+
+    private static void assertServesAll(Stage s, Machine machine) {
+        assertEquals(s.world.history.stream(TENANT, STREAM), s.read(machine, null).events());
+    }
+
+    /** The second entry of a whole run. */
+    private static Written insideARun(List<Written> written) {
+        return written.stream().skip(8).filter(entry -> entry.index % 4 == 2).findFirst().orElseThrow();
+    }
+
+    @Test
+    void historyGoesFromCopyToCopyPastLargeEntriesTermsAndKeys() {
+        Stage.play(10, 1, s -> {
+            write(s, 10);
+            Written large = write(s, s.newAppend(Request.Append.ANY_VERSION, Run.MAX_ENTRY_WEIGHT));
+            write(s, 10);
+            s.rotate(s.a);
+            write(s, 10);
+            s.a.kill();
+            List<Written> later = write(s, 20);
+            s.a.start();
+            Machine[] others = s.nodes.subList(5, 10).toArray(Machine[]::new);
+            s.moveAndWait(others);
+            s.settle();
+            s.moveAndWait(s.a, s.b, s.c, s.d, s.e);
+            s.settle();
+
+            Written inside = insideARun(later);
+            assertEquals(new Store.Span(inside.index - 1, inside.index + 2), span(s.b, inside));
+            assertEquals(new Store.Span(large.index, large.index), span(s.b, large));
+            assertServesAll(s, s.b);
+        });
+    }
+
+    @Test
+    void aMemberThatHoldsPartOfTheLeadersRunTakesTheRest() {
+        Stage.play(s -> {
+            cutOff(s, s.a);
+            while (write(s, 1).getFirst().index % 4 != 2 || s.last(s.e).index() < 12) {
+                s.run(10 * MILLI);
+            }
+            s.run(10 * MILLI);
+            s.e.kill();
+            write(s, 10);
+            s.network.heal();
+            s.until("A leads again", () -> s.replica(s.a).takesProposals());
+            // As a leader sends it to a member whose log may have diverged.
+            s.dam(Message.Append.class, s.e);
+            s.e.start();
+            long held = s.last(s.e).index();
+            s.until("E knows the term", () -> s.replica(s.e).leader() == s.a.node
+                    && s.replica(s.e).term() == s.replica(s.a).term());
+            s.assume(held % 4 == 2 && s.a.boot().store().span(0, held).last() == held + 2);
+            s.deliver(s.a, s.e, new Message.Append(0, s.replica(s.a).term(), List.of(s.a.boot().store().run(0, held))));
+            s.until("E takes the rest", () -> s.last(s.e).index() == held + 2);
+        });
+    }
+
+    @Test
+    void aDamagedRunIsRepairedByPeersThatHoldItsEntriesApart() {
+        Stage.play(s -> {
+            cutOff(s, s.b);
+            Written victim = insideARun(write(s, 60));
+            s.network.heal();
+            s.settle();
+            assertEquals(victim.index + 2, span(s.b, victim).last());
+            assertEquals(victim.index, span(s.a, victim).last());
+
+            s.flipBits(s.b, Spot.find(s.b, victim.append));
+            s.until("the run is repaired", () -> repaired(s.b) == 4);
+            assertServesAll(s, s.b);
+        });
+    }
+
+    @Test
+    void anEntryWhoseSealNoPeerKeptIsRepairedAndSurvivesARebuildOfTheIndex() {
+        Stage.play(9, 1, s -> {
+            Written victim = insideARun(write(s, 60));
+            List<Machine> fresh = s.nodes.subList(5, 9);
+            s.moveAndWait(s.a, fresh.get(0), fresh.get(1), fresh.get(2), fresh.get(3));
+            s.settle();
+            fresh.forEach(peer -> assertEquals(victim.index + 2, span(peer, victim).last()));
+
+            s.flipBits(s.a, Spot.find(s.a, victim.append));
+            s.until("the entry is repaired", () -> repaired(s.a) == 1);
+            s.run(3 * SECOND);
+            s.a.kill();
+            s.a.disk.truncate("snapshot", 0);
+            s.a.start();
+            assertFalse(s.replica(s.a).hardState().blank(), "the log is whole");
+            assertServesAll(s, s.a);
+        });
+    }
+
+    /** Only A has them, from an earlier term, so B and C can prove none before they hold all. */
+    private static List<Written> spillOnB(Stage s, int entries) {
+        cutOff(s, s.b, s.c);
+        List<Written> written = write(s, entries);
+        s.d.kill();
+        s.e.kill();
+        s.run(3 * SECOND);
+        Stage.Dam toC = s.dam(Message.Append.class, s.c);
+        s.network.heal();
+        s.until("B holds the backlog", () -> s.last(s.b).index() > written.getLast().index);
+        s.run(100 * MILLI);
+        long spilledFrom = s.b.boot().store().committableNow(0, written.getLast().index) + 1;
+        assertTrue(spilledFrom < written.get(40).index, "B holds it in memory through " + spilledFrom);
+        toC.remove();
+        return written;
+    }
+
+    @Test
+    void aBacklogThatCannotBeProvedAndExceedsTheRationIsSpilled() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            spillOnB(s, 1200);
+            s.commit(s.a, s.b, s.c);
+            assertEquals(List.of(), s.b.boot().alarms());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpilledTailOutlivesARestart(boolean rebuildsIndex) {
+        Stage.play(s -> {
+            Written last = spillOnB(s, 100).getLast();
+            s.isolate(s.c);
+            s.b.cutPower();
+            if (rebuildsIndex) {
+                s.b.disk.truncate("snapshot", 0);
+            }
+            s.b.start();
+            assertTrue(s.b.boot().store().committableNow(0, last.index) < last.index - 40, "it is spilled again");
+            s.a.kill();
+            s.d.start();
+            s.e.start();
+            s.a.start();
+            s.network.heal();
+            s.untilReached(Landmark.SPILLED_RUN_READ_BACK);
+            assertServesAll(s, s.b);
+        });
+    }
+
+    @Test
+    void aSpilledRunThatIsDamagedIsRepairedBeforeItCommits() {
+        Stage.play(s -> {
+            Written victim = insideARun(spillOnB(s, 100).subList(50, 100));
+            s.isolate(s.c);
+            s.flipBits(s.b, Spot.find(s.b, victim.append));
+            s.until("the run is repaired", () -> repaired(s.b) == 4);
+            assertTrue(s.b.boot().store().committableNow(0, victim.index) < victim.index - 4, "it is still spilled");
+            s.network.heal();
+            s.commit(s.a, s.b, s.c);
+            assertServesAll(s, s.b);
+        });
+    }
+
+    @Test
+    void aLiarsSpilledRunsStopAtItsRationAndGiveWayToTheNextLeader() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.dam((from, _, message) -> from.machine.equals(s.a) && message instanceof Message.ForShard bound
+                    && bound.shard() == 0);
+            for (int sent = 0; sent < 600; sent++) {
+                Run run = s.forger.run(s.a.signer(), 0, s.last(s.b).term(), s.last(s.b),
+                        Collections.nCopies(2, s.forger.eventBatch(TENANT, STREAM)));
+                run.batch().entries().forEach(s.world.history::tolerate);
+                s.deliver(s.a, s.b, new Message.Copy(0, s.last(s.b).term(), run));
+                s.run(3 * MILLI);
+            }
+            long runs = (s.last(s.b).index() - s.committed(s.b)) / 2;
+            assertTrue(runs > 300 && runs < 400, "B took " + runs);
+
+            s.isolate(s.b);
+            s.a.kill();
+            IntStream.range(0, 10).forEach(_ -> s.commit(s.c, s.d, s.e));
+            s.network.heal();
+            assertServesAll(s, s.b);
+        });
+    }
+}
