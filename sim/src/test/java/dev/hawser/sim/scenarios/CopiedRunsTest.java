@@ -47,6 +47,13 @@ class CopiedRunsTest {
         return machine.boot().store().span(0, entry.index);
     }
 
+    /** After a restart, so that the node has no good copy in memory. */
+    private static void damage(Stage s, Machine machine, Written entry) {
+        machine.kill();
+        machine.start();
+        s.flipBits(machine, Spot.find(machine, entry.append));
+    }
+
     private static long repaired(Machine machine) {
         return machine.boot().engine().counters().get(Counters.Kind.ENTRIES_REPAIRED);
     }
@@ -118,7 +125,7 @@ class CopiedRunsTest {
             assertEquals(victim.index + 2, span(s.b, victim).last());
             assertEquals(victim.index, span(s.a, victim).last());
 
-            s.flipBits(s.b, Spot.find(s.b, victim.append));
+            damage(s, s.b, victim);
             s.until("the run is repaired", () -> repaired(s.b) == 4);
             assertServesAll(s, s.b);
         });
@@ -133,7 +140,7 @@ class CopiedRunsTest {
             s.settle();
             fresh.forEach(peer -> assertEquals(victim.index + 2, span(peer, victim).last()));
 
-            s.flipBits(s.a, Spot.find(s.a, victim.append));
+            damage(s, s.a, victim);
             s.until("the entry is repaired", () -> repaired(s.a) == 1);
             s.run(3 * SECOND);
             s.a.kill();
@@ -197,7 +204,7 @@ class CopiedRunsTest {
         Stage.play(s -> {
             Written victim = insideARun(spillOnB(s, 100).subList(50, 100));
             s.isolate(s.c);
-            s.flipBits(s.b, Spot.find(s.b, victim.append));
+            damage(s, s.b, victim);
             s.until("the run is repaired", () -> repaired(s.b) == 4);
             assertTrue(s.b.boot().store().committableNow(0, victim.index) < victim.index - 4, "it is still spilled");
             s.network.heal();
