@@ -10,6 +10,7 @@ def counts: to_entries | map("\(.key)=\(.value)") | join(",");
   (select(.reads > 0) | "read \(.read_ms | latency)"),
   "stall \(.longest_shard_stall_ms | round)",
   (.elections | values | "elections \(.)"),
+  (.hand_overs | values | select(. > 0) | "hand-overs \(.)"),
   (.server_cpu_us_per_append | values | "cpu \(round)"),
   (select(.appends_per_s > 0) | "client-cpu \(.generator_cores * 1e6 / .appends_per_s | round)"),
   (select(.refused > 0) | "refused \(.refused_by_code | counts)"),

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node says of itself.
@@ -19,11 +20,12 @@ import java.util.stream.Stream;
  * @param rejected frames and connections refused, by reason
  * @param rejectedFrom frames refused, by the node that sent them and then by reason
  * @param damaged whether some of its log is damaged, and not yet mended
+ * @param fitness null if its release does not say
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
-        List<ReplicaStatus> replicas, NodeVersion version, boolean damaged) {
+        List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -42,14 +44,19 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                                 NodeStatus::writeCount))
                 .list(alarms, (alarm, to) -> to.string(alarm)).list(replicas, ReplicaStatus::write);
         version.write(out);
-        return out.bool(damaged).toBytes();
+        out.bool(damaged).bool(fitness != null);
+        if (fitness != null) {
+            fitness.write(out);
+        }
+        return out.toBytes();
     }
 
     static NodeStatus read(WireReader in) {
         return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
                 in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
-                in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool());
+                in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
+                in.hasMore() && in.bool() ? NodeFitness.read(in) : null);
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

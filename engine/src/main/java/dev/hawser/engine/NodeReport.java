@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Configuration;
@@ -16,12 +17,13 @@ import java.util.List;
  * @param damaged whether some of its log is damaged, and not yet mended
  * @param clientPortUnreachable whether most of those who probe this node's client port get no answer
  * @param alarms the most recent, oldest first
+ * @param room its cores' idle share, less their stolen share
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean clientPortUnreachable,
         List<ReplicaReport> replicas,
         List<Rejected> rejected,
-        List<String> alarms, long electionsWon) {
+        List<String> alarms, long electionsWon, NodeHealth health, double room) {
     /**
      * One replica, the directory's included.
      *

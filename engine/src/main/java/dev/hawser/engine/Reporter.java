@@ -31,7 +31,8 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
                 directoryReporter.unreachable(),
                 loop.store.trouble(), loop.store.hasDamage(), failureDetector.clientAccess().isUnreachable(), replicas,
                 rejected, loop.alarms(),
-                loop.counters.get(Counters.Kind.ELECTIONS_WON));
+                loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
+                failureDetector.room(loop.self()));
     }
 
     private ReplicaReport report(HostedShard shard) {

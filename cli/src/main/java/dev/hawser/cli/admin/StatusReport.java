@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Finding;
+import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.api.KeyRank;
@@ -23,7 +24,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
     record NodeRow(int id, String zone, String state, int keyEpoch, Map<String, Long> rejected,
             Map<Integer, Map<String, Long>> rejectedFrom, String address, int replicas, int leads,
             @Nullable Long directoryVersion,
-            List<String> alarms, @Nullable String error, @Nullable String version, @Nullable Integer newestLevel) {}
+            List<String> alarms, @Nullable String error, @Nullable String version, @Nullable Integer newestLevel,
+            @Nullable NodeFitness health) {}
 
     record ShardRow(int id, @Nullable Integer leader, long term, List<Integer> members, boolean serving, long commit,
             @Nullable List<Integer> movingTo) {}
@@ -59,11 +61,11 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
         if (report == null) {
             return new NodeRow(node.id(), spec.zone(), state, node.removed() ? 0 : KeyRank.epoch(node.keyFloor()),
                     Map.of(), Map.of(), spec.client(), replicas, leads, null, List.of(),
-                    status.silent().get(node.id()), null, null);
+                    status.silent().get(node.id()), null, null, null);
         }
         return new NodeRow(node.id(), spec.zone(), state, KeyRank.epoch(report.keyRank()), report.rejected(),
                 report.rejectedFrom(), spec.client(), replicas, leads, report.directoryVersion(), report.alarms(), null,
-                report.version().release(), report.version().newestLevel());
+                report.version().release(), report.version().newestLevel(), report.fitness());
     }
 
     private static ShardRow row(ShardStatus shard) {

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The status for people. It fits one screen at any size: a large cluster shows only the nodes that are not up. */
+/** The status for people. It fits one screen at any size: a large cluster shows only the nodes in trouble. */
 final class StatusText {
     private static final int MOST_NODES = 20;
 
@@ -42,9 +42,10 @@ final class StatusText {
 
         List<NodeRow> shown = allNodes || members.size() <= MOST_NODES
                 ? members
-                : members.stream().filter(node -> !node.state().equals("up")).limit(MOST_NODES).toList();
+                : members.stream().filter(StatusText::isInTrouble).limit(MOST_NODES).toList();
         if (!shown.isEmpty()) {
             lines.addAll(nodeTable(shown));
+            lines.addAll(reasons(shown));
         }
         if (shown.size() < members.size()) {
             String rejected = rejections(members);
@@ -63,11 +64,30 @@ final class StatusText {
         return lines;
     }
 
+    private static boolean isInTrouble(NodeRow node) {
+        return !node.state().equals("up") || (node.health() != null && !node.health().mayLead());
+    }
+
+    /** Why each node that is not preferred is not. */
+    private static List<String> reasons(List<NodeRow> nodes) {
+        List<String> lines = new ArrayList<>();
+        for (NodeRow node : nodes) {
+            if (node.health() != null && !node.health().reason().isEmpty()) {
+                lines.add("Node " + node.id() + ": " + node.health().reason() + ".");
+            }
+        }
+        return lines.isEmpty() ? lines : Stream.concat(Stream.of(""), lines.stream()).toList();
+    }
+
     private static List<String> nodeTable(List<NodeRow> nodes) {
         return table(
-                "NODE ZONE STATE ADDRESS KEY SHARDS LEADS VERSION" + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
+                "NODE ZONE STATE ADDRESS KEY SHARDS LEADS HEALTH ROOM VERSION"
+                        + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
                 nodes.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
-                        node.keyEpoch(), node.replicas(), node.leads(), Objects.toString(node.version(), "-"),
+                        node.keyEpoch(), node.replicas(), node.leads(),
+                        node.health() == null ? "-" : node.health().grade(),
+                        node.health() == null ? "-" : node.health().roomPercent() + "%",
+                        Objects.toString(node.version(), "-"),
                         rejections(List.of(node)))).toList());
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.NodeFitness;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,9 +22,20 @@ class StatusTextTest {
         assertFalse(forged.contains("stale_term"), forged);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 600})
+    void aNodeThatOnlyFollowsIsShownWithItsReason(int nodes) {
+        String text = text(nodes, Map.of());
+        assertTrue(text.matches("(?s).*\n3 [^\n]* follows_only +7% .*\nNode 3: its disk is full\\..*"), text);
+    }
+
     private static String text(int nodes, Map<String, Long> rejected) {
         List<StatusReport.NodeRow> rows = IntStream.rangeClosed(1, nodes).mapToObj(id -> new StatusReport.NodeRow(id,
-                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null, "dev", 1)).toList();
+                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null, "dev", 1,
+                id == 3
+                        ? new NodeFitness("follows_only", "its disk is full", 7, 0)
+                        : new NodeFitness("preferred", "", 60, 0)))
+                .toList();
         StatusReport.ShardRow shard = new StatusReport.ShardRow(0, 1, 1, List.of(1), true, 1, null);
         return String.join("\n", StatusText.lines(
                 new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard), 1),

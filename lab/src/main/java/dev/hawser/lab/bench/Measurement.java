@@ -46,8 +46,8 @@ record Measurement(Run run, int part, List<Latencies> appends, List<Latencies> r
     /**
      * What the nodes did during the run.
      *
-     * @param elections null for a {@link Peer}
+     * @param elections terms that were not hand-overs; like those, null for a {@link Peer}
      * @param cores the CPU time that they used each second
      */
-    record ServerUse(@Nullable Long elections, double cores) {}
+    record ServerUse(@Nullable Long elections, @Nullable Long handOvers, double cores) {}
 }

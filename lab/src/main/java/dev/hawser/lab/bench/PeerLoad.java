@@ -157,7 +157,7 @@ public final class PeerLoad implements Callable<Integer> {
         });
         awaitAnswers();
         return recorder.finish(run, mine.number(), stalls, pacer,
-                cores == null ? null : new Measurement.ServerUse(null, cores.join()), null);
+                cores == null ? null : new Measurement.ServerUse(null, null, cores.join()), null);
     }
 
     private CompletableFuture<Duration> serverCpuAt(Pacer pacer, long nanos) {

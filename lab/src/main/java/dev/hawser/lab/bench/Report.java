@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of a run, from one load machine's measurement or from several. Its JSON is what {@code --json} prints. */
 record Report(long offered, long acknowledged, long refused, long unknown, long wrong, double appendsPerS,
         Percentiles appendMs, Percentiles readMs, double longestShardStallMs, @Nullable Long elections,
+        @Nullable Long handOvers,
         @Nullable Double serverCpuUsPerAppend, boolean withinLimit, Map<String, Long> refusedByCode, long duplicates,
         long reads, long readsRefused, Map<String, Long> readsRefusedByCode, long scans, Percentiles scanMs,
         Percentiles refusalMs, List<String> wrongExamples, double generatorLagMs, double generatorCores,
@@ -73,6 +74,7 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
                 .orElse(null);
         return new Report(offered, acknowledged, total(refused), unknown, wrong, round(rate), appendMs, readMs,
                 round(most(parts, Measurement::longestStallMs)), server == null ? null : server.elections(),
+                server == null ? null : server.handOvers(),
                 server == null || acknowledged == 0 ? null : round(server.cores() * 1e6 / rate),
                 wrong == 0 && appendMs.meetsLimit() && readMs.meetsLimit(), refused,
                 parts.stream().mapToLong(Measurement::duplicates).sum(), allReads.answers() + allReads.misses(),

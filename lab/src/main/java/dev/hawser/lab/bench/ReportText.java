@@ -38,8 +38,9 @@ final class ReportText {
         lines.add(String.format(Locale.ROOT, "reads     %,d offered, %,d refused%s", report.reads() + report.scans(),
                 report.readsRefused(), codes(report.readsRefusedByCode())));
         lines.add(String.format(Locale.ROOT,
-                "cluster   longest shard stall %.1f ms, %s elections, %s us of CPU an append",
+                "cluster   longest shard stall %.1f ms, %s elections, %s hand-overs, %s us of CPU an append",
                 report.longestShardStallMs(), Objects.toString(report.elections(), "unknown"),
+                Objects.toString(report.handOvers(), "unknown"),
                 Objects.toString(report.serverCpuUsPerAppend(), "unknown")));
         lines.add(String.format(Locale.ROOT, "generator %.1f cores, at most %.1f ms late", report.generatorCores(),
                 report.generatorLagMs()));

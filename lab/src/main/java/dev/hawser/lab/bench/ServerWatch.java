@@ -33,8 +33,24 @@ final class ServerWatch {
         if (before.reports().isEmpty() || after.reports().isEmpty()) {
             return null;
         }
-        return new Measurement.ServerUse(growth(terms(before), terms(after)),
+        long terms = growth(terms(before), terms(after));
+        long handOvers = Math.min(terms, handOvers(before, after));
+        return new Measurement.ServerUse(terms - handOvers, handOvers,
                 (double) growth(cpu(before), cpu(after)) / (after.atNanos() - before.atNanos()));
+    }
+
+    /** A node's count ends with its process, so the hand-overs that it took before a restart pass for elections. */
+    private static long handOvers(Sample before, Sample after) {
+        Map<Integer, NodeStatus> earlier = before.reports().stream()
+                .collect(Collectors.toMap(NodeStatus::node, report -> report));
+        return after.reports().stream().mapToLong(now -> {
+            NodeStatus then = earlier.getOrDefault(now.node(), now);
+            return taken(now) - (then.boot() == now.boot() ? taken(then) : 0);
+        }).sum();
+    }
+
+    private static long taken(NodeStatus report) {
+        return report.fitness() == null ? 0 : report.fitness().handOversTaken();
     }
 
     private static Map<Integer, Long> terms(Sample sample) {

@@ -108,6 +108,14 @@ final class Metrics {
         gauge("ready", "1 if /readyz passes.", Monitoring.whyNotReady(report) == null ? 1 : 0);
         gauge("client_port_reachable", "0 if most of this node's peers get no answer from its client port.",
                 report.clientPortUnreachable() ? 0 : 1);
+        gauge("health", "0 if this node is down, 1 if it only follows, 2 if it may lead, 3 if it is preferred.",
+                switch (report.health().grade()) {
+                    case DOWN -> 0;
+                    case FOLLOWS_ONLY -> 1;
+                    case MAY_LEAD -> 2;
+                    case PREFERRED -> 3;
+                });
+        gauge("cpu_room", "The share of this node's cores that is idle, less that which is stolen.", report.room());
         gauge("peers_unreachable", "Nodes that share a shard with this one and are not heard.",
                 report.unreachable().size());
         gauge("directory_version", "The version of this node's copy of the directory.",

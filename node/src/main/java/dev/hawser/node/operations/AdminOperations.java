@@ -5,6 +5,7 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Listings;
+import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
@@ -20,6 +21,7 @@ import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.NodeReport;
+import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
@@ -106,7 +108,9 @@ public final class AdminOperations {
                 byReason, bySender, alarms,
                 report.replicas().stream().map(AdminOperations::replicaStatus).toList(),
                 new NodeVersion(directory.build().version(), directory.build().newestLevel(), directory.level()),
-                report.damaged());
+                report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
+                        Math.clamp(Math.round(100 * report.room()), 0, 100),
+                        engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)));
     }
 
     private Reply consent(Id128 order, int level) {
