@@ -208,7 +208,8 @@ class CopiedRunsTest {
             s.until("the run is repaired", () -> repaired(s.b) == 4);
             assertTrue(s.b.boot().store().committableNow(0, victim.index) < victim.index - 4, "it is still spilled");
             s.network.heal();
-            s.commit(s.a, s.b, s.c);
+            s.d.start();
+            s.e.start();
             assertServesAll(s, s.b);
         });
     }
