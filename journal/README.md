@@ -10,6 +10,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Admin commands take two nodes' word](two-witnesses.md)
 - [Blocks: one seal and one ack for many shards' entries](blocks.md)
 - [Format 2: metadata, and a salt for each event](format-2.md)
+- [Damage is mended by writing the segment again](mending.md)
 - [Beside BookKeeper](beside-bookkeeper.md)
 - [Bounding uncommitted tails](uncommitted-tails.md)
 - [Admitting appends by their delay](overload.md)
