@@ -1,6 +1,7 @@
 package dev.hawser.node;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.LeaseClock;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.pools.Footprint;
@@ -53,15 +54,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One running node: its store, engine, links and ports. Several can live in one process. */
 public final class Node implements NodeContext, AutoCloseable {
     private static final int REVIEW_MINUTES = 4;
-    private static final int SWEEP_SECONDS = 12;
+    private static final int SWEEP_SECONDS = 11;
+    private static final int SWEEP_TICK_MILLIS = 250;
 
     /** What exists before the engine does. */
     record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
-            RefusalCounts refusals, Latencies.OfNode latencies, Consumer<Throwable> died) {}
+            RefusalCounts refusals, Latencies.OfNode latencies, LeaseClock clock, Consumer<Throwable> died) {}
 
     private final Deque<AutoCloseable> closers = new ConcurrentLinkedDeque<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -73,7 +76,8 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
     public static Node start(NodeConfig config) throws IOException {
-        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true, Build.CURRENT);
+        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true, Build.CURRENT,
+                System::currentTimeMillis);
     }
 
     /** Starts a node on threads that the caller closes, after the node. */
@@ -83,10 +87,16 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** For tests of upgrades: the node acts as one of another build. */
     public static Node start(NodeConfig config, NodeThreads threads, Build build) throws IOException {
-        return new Node(config, threads, false, build);
+        return new Node(config, threads, false, build, System::currentTimeMillis);
     }
 
-    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads, Build build) throws IOException {
+    /** For tests of a suspended machine, whose wall clock gains on its monotonic one. */
+    static Node start(NodeConfig config, NodeThreads threads, LongSupplier wallMillis) throws IOException {
+        return new Node(config, threads, false, Build.CURRENT, wallMillis);
+    }
+
+    private Node(NodeConfig config, NodeThreads threads, boolean ownsThreads, Build build, LongSupplier wallMillis)
+            throws IOException {
         if (ownsThreads) {
             onClose(threads);
         }
@@ -98,7 +108,8 @@ public final class Node implements NodeContext, AutoCloseable {
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
-                    new RefusalCounts(), new Latencies.OfNode(), this::died);
+                    new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),
+                    this::died);
             buffers = new ConnectionBuffers(Pools.forMemory(config.memoryBytes()), parts.refusals());
             wiring = new Wiring(parts, directory, openStore(parts));
             onClose(parts.loop()::stop);
@@ -167,8 +178,16 @@ public final class Node implements NodeContext, AutoCloseable {
      */
     private void closeOldKeysConnections(ClientPort port) {
         AtomicLong rankBefore = new AtomicLong();
-        Future<?> sweeps = threads().network().scheduleWithFixedDelay(
-                () -> port.closeBelow(rankBefore.getAndSet(keys().rank())), 0, SWEEP_SECONDS, TimeUnit.SECONDS);
+        AtomicLong sweptAt = new AtomicLong(parts.clock().nanos());
+        // Timers stand still while the machine is suspended, so a period is measured by the clock that does not.
+        Future<?> sweeps = threads().network().scheduleWithFixedDelay(() -> {
+            long seconds = TimeUnit.NANOSECONDS.toSeconds(parts.clock().nanos() - sweptAt.get());
+            if (seconds >= SWEEP_SECONDS) {
+                sweptAt.set(parts.clock().nanos());
+                long before = rankBefore.getAndSet(keys().rank());
+                port.closeBelow(seconds > SWEEP_SECONDS ? keys().rank() : before);
+            }
+        }, 0, SWEEP_TICK_MILLIS, TimeUnit.MILLISECONDS);
         onClose(() -> sweeps.cancel(false));
     }
 

@@ -116,7 +116,7 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public long nanos() {
-        return System.nanoTime();
+        return parts.clock().nanos();
     }
 
     @Override

@@ -13,6 +13,8 @@ import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.node.config.NodeConfig;
+import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +69,25 @@ class RevokedCredentialTest {
             assertUnavailable(call(stale, key, "proof-page", page));
             for (String list : List.of("tenants", "credentials", "audit")) {
                 assertUnavailable(call(stale, key, list, new WireWriter().string("")));
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatWakesFromASuspensionWithoutItsPeersShowsNoNames() throws IOException {
+        try (TestCluster cluster = TestCluster.start(folder, 3, 1)) {
+            String key = issue(cluster, new BearerKey(Passes.newKey(new SecureRandom())), Access.ADMIN);
+            NodeConfig config = cluster.node(3).config();
+            cluster.stopNode(3);
+            AtomicLong suspendedMillis = new AtomicLong();
+            try (NodeThreads threads = NodeThreads.forOneNode(1);
+                    Node node = Node.start(config, threads, () -> System.currentTimeMillis() + suspendedMillis.get())) {
+                Await.until("it serves",
+                        () -> call(node, key, "tenants", new WireWriter().string("")) instanceof Reply.Result);
+                cluster.stopNode(1);
+                cluster.stopNode(2);
+                suspendedMillis.set(30_000);
+                assertUnavailable(call(node, key, "tenants", new WireWriter().string("")));
             }
         }
     }

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /** All that a node needs from the world besides its store. The server and the simulator each supply one. */
 public interface Platform {
-    /** A monotonic clock, for timers only. */
+    /** A clock that never goes back. It must count a suspension of the machine, or expiries would outlast it. */
     long nanos();
 
     /**

@@ -166,7 +166,11 @@ public final class Nemesis implements Watcher {
             network.reset(boot, dice.among(1, 3));
             return;
         }
-        boot.pause(true);
+        if (boot.node() % 2 == 0) {
+            boot.suspend();
+        } else {
+            boot.pause(true);
+        }
         cureLater(() -> {
             boot.pause(false);
             clients.burst(boot);

@@ -3,6 +3,7 @@ package dev.hawser.sim.world;
 import static dev.hawser.sim.world.Scheduler.MICRO;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
+import dev.hawser.api.LeaseClock;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
@@ -44,6 +45,7 @@ public final class Boot implements Platform {
     private final Dice dice;
     private final long clockOrigin;
     private final double clockRate;
+    private final LeaseClock clock;
     private final List<Runnable> whilePaused = new ArrayList<>();
     private final List<String> alarms = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
@@ -51,6 +53,8 @@ public final class Boot implements Platform {
     private @Nullable WatchedStore store;
     private long stepAt = NEVER;
     private long stepsAsked;
+    private long suspendedAt = NEVER;
+    private long suspendedNanos;
     private int restlessTurns;
     private boolean paused;
     private long pausedAt;
@@ -65,6 +69,7 @@ public final class Boot implements Platform {
         // The origin of a monotonic clock is arbitrary, and may be negative.
         clockOrigin = dice.nextLong() >> 2;
         clockRate = world.shape.skewed() ? dice.nextDouble(0.75, 1.33) : 1;
+        clock = new LeaseClock(this::monotonicNanos, this::wallMillis);
     }
 
     void start() throws IOException {
@@ -124,9 +129,19 @@ public final class Boot implements Platform {
             pausedNanos += pause ? 0 : Math.max(0, nanos() - pausedAt - UNNOTICED_PAUSE);
             pausedAt = nanos();
             paused = pause;
+            suspendedNanos += suspendedAt == NEVER ? 0 : world.scheduler.now() - suspendedAt;
+            suspendedAt = NEVER;
             // Its threads wake in any order.
             whilePaused.forEach(task -> later(dice.nextLong(MILLI), task));
             whilePaused.clear();
+        }
+    }
+
+    /** Freezes the machine until the pause is ended. Its monotonic clock stops, and its wall clock goes on. */
+    public void suspend() {
+        if (!paused) {
+            pause(true);
+            suspendedAt = world.scheduler.now();
         }
     }
 
@@ -195,7 +210,11 @@ public final class Boot implements Platform {
 
     @Override
     public long nanos() {
-        return clockOrigin + (long) (world.scheduler.now() * clockRate);
+        return clock.nanos();
+    }
+
+    private long monotonicNanos() {
+        return clockOrigin + (long) ((Math.min(world.scheduler.now(), suspendedAt) - suspendedNanos) * clockRate);
     }
 
     @Override

@@ -75,6 +75,22 @@ class CutOffTest {
     }
 
     @Test
+    void aNodeWhoseMachineWasSuspendedServesNoKeyThatWasRevokedMeanwhile() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            String token = s.commit().token();
+            s.settle();
+            assertInstanceOf(Reply.Page.class, s.ask(s.e, s.newRead(token)));
+            s.e.boot().suspend();
+            s.isolate(s.e);
+            s.operator.revokeCredential(s.key);
+            s.run(30 * SECOND);
+            s.e.boot().pause(false);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            s.never(5 * SECOND, "it is current", () -> s.e.boot().engine().isCurrent());
+        });
+    }
+
+    @Test
     void onePeerThatClaimsToBeNearTheDirectoryKeepsNoReplicaServing() {
         Stage.play(1, SHAPE, s -> {
             String token = s.commit().token();
