@@ -4,15 +4,18 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.transport.Identity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +44,10 @@ final class IoThread {
     private boolean ticking;
     private boolean waking;
 
-    IoThread(Shared shared, Io io) {
+    IoThread(Shared shared, SharedRounds rounds, Io io) {
         this.shared = shared;
         this.io = io;
-        router = new Router(this, shared);
+        router = new Router(this, shared, rounds);
     }
 
     long now() {
@@ -76,12 +79,15 @@ final class IoThread {
         }, io);
     }
 
-    /** Asks one node once, with no lease. The reply never comes before this returns. */
-    void probe(NodeChannel channel, Request request, Consumer<Reply> onReply) {
+    /** Asks one node once, with no lease. The reply never comes before this returns, and names its node if it is one's. */
+    void probe(NodeChannel channel, Request request, BiConsumer<@Nullable Identity, Reply> onReply) {
         if (closed) {
             return;
         }
-        PendingCall call = new PendingCall(request, 0, 0, false, now(), PROBE_NANOS, onReply);
+        AtomicReference<PendingCall> sent = new AtomicReference<>();
+        PendingCall call = new PendingCall(request, 0, 0, false, now(), PROBE_NANOS,
+                reply -> onReply.accept(Objects.requireNonNull(sent.get()).answeredBy, reply));
+        sent.set(call);
         call.probe = true;
         track(call);
         if (channel.usable()) {

@@ -1,10 +1,14 @@
 package dev.hawser.client;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.LeaseClock;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.ProofException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +27,7 @@ final class IoThreadGroup {
     private static final int CLOSE_SECONDS = 10;
 
     private final Shared shared;
+    private final SharedRounds rounds;
     private final @Nullable LocalProofs local;
     private final List<IoThread> ioThreads;
     /** A server's thread and connections for short replies, which then never wait behind another caller's pages. */
@@ -32,10 +37,15 @@ final class IoThreadGroup {
 
     IoThreadGroup(Shared shared, Supplier<Io> threads, @Nullable Supplier<Reply> localProof) {
         this.shared = shared;
-        local = localProof == null ? null : new LocalProofs(shared, localProof);
-        ioThreads = Stream.generate(() -> new IoThread(shared, threads.get())).limit(shared.options().threads())
-                .toList();
-        shortLane = local == null ? null : new IoThread(shared, threads.get());
+        List<Io> ios = Stream.generate(threads).limit(shared.options().threads()).toList();
+        Io first = ios.get(0);
+        // A round asks only so many seeds, and not the same ones for every client.
+        List<String> seeds = new ArrayList<>(shared.seeds());
+        Collections.rotate(seeds, first.random().nextInt());
+        rounds = new SharedRounds(seeds, new LeaseClock(first::nanos, first::wallMillis));
+        local = localProof == null ? null : new LocalProofs(Hash.parse(shared.cluster()), rounds, localProof);
+        ioThreads = ios.stream().map(io -> new IoThread(shared, rounds, io)).toList();
+        shortLane = local == null ? null : new IoThread(shared, rounds, threads.get());
         full = Reply.Failure.of(ErrorCode.OVERLOADED, "the client's unanswered requests fill its "
                 + shared.options().memoryBytes() + " bytes; wait for some, or give it more memory");
     }
@@ -47,7 +57,7 @@ final class IoThreadGroup {
     /** Null until a node has proved one. */
     @Nullable
     ClusterMap provenMap() {
-        ProvenRoutes proven = shared.proven().get();
+        ProvenRoutes proven = rounds.view().routes();
         return proven == null ? null : proven.map;
     }
 

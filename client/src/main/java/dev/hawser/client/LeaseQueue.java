@@ -1,12 +1,18 @@
 package dev.hawser.client;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.client.trust.Rounds;
+import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Identity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the requests that may not yet be sent, and the replies that may not yet be believed, in order, by shard. */
 final class LeaseQueue {
@@ -15,58 +21,78 @@ final class LeaseQueue {
 
     private record Held(PendingCall call, Runnable retry) {}
 
-    /** The first call's node stands for all, since it is the shard's members that they wait for. */
-    private record Queue(Identity node, long since, List<Held> held) {}
+    /** The first call's node stands for all, since it is the shard's members that they wait for. Null waits for routes. */
+    private record Queue(@Nullable Identity node, long since, List<Held> held) {}
 
     private final IoThread ioThread;
-    private final RoutingTable routingTable;
-    private final Leases leases;
-    private final Runnable stuck;
+    private final SharedRounds rounds;
+    private final Witnesses witnesses;
     private final Map<Integer, Queue> queues = new LinkedHashMap<>();
+    /** Whether an answer, which any thread may get, must wake this one. */
+    private final AtomicBoolean listening = new AtomicBoolean();
 
-    LeaseQueue(IoThread ioThread, RoutingTable routingTable, RoutesFetcher fetcher) {
+    LeaseQueue(IoThread ioThread, SharedRounds rounds, Witnesses witnesses) {
         this.ioThread = ioThread;
-        this.routingTable = routingTable;
-        leases = new Leases(ioThread, routingTable, fetcher, this::answered);
-        stuck = fetcher::stuck;
+        this.rounds = rounds;
+        this.witnesses = witnesses;
+        rounds.watchers.add(this::wake);
     }
 
-    Leases leases() {
-        return leases;
-    }
-
-    void hold(int shard, Identity node, PendingCall call, Runnable retry) {
+    void hold(int shard, @Nullable Identity node, PendingCall call, Runnable retry) {
         queues.computeIfAbsent(shard, key -> new Queue(node, ioThread.now(), new ArrayList<>())).held
                 .add(new Held(call, retry));
+        listening.set(true);
     }
 
-    private void answered(int witness) {
-        if (!queues.isEmpty()) {
-            queues.keySet().stream().filter(shard -> routingTable.map().seating(shard).seats(witness)).toList()
-                    .forEach(this::releaseIfDecided);
+    private void wake() {
+        try {
+            if (listening.compareAndSet(true, false)) {
+                ioThread.io.execute(this::releaseDecided);
+            }
+        } catch (RejectedExecutionException closed) {
+            // Its calls have ended.
         }
     }
 
+    private void releaseDecided() {
+        listening.set(!queues.isEmpty());
+        List.copyOf(queues.keySet()).forEach(this::releaseIfDecided);
+    }
+
     void tick() {
+        releaseDecided();
         for (int shard : List.copyOf(queues.keySet())) {
-            leases.renew(shard);
-            releaseIfDecided(shard);
             Queue queue = queues.get(shard);
             if (queue != null && ioThread.now() - queue.since > REVIEW_NANOS) {
-                Reply.Failure setback = leases.setback(shard);
-                for (Held held : queue.held) {
-                    held.call.setback = setback;
-                    held.call.leaseTries++;
-                }
-                stuck.run();
+                queue.held.forEach(held -> held.call.leaseTries += queue.node == null ? 0 : 1);
+                witnesses.stuck();
+                explain(shard, queue);
                 release(shard);
             }
         }
     }
 
-    private void releaseIfDecided(int shard) {
-        Queue queue = queues.get(shard);
-        if (queue != null && leases.judge(shard, queue.node, true) != Leases.Verdict.PENDING) {
+    private void explain(int shard, Queue queue) {
+        Reply.Failure setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                rounds.read(machine -> machine.obstacle(queue.node == null ? Shards.DIRECTORY : shard)));
+        queue.held.forEach(held -> held.call.setback = setback);
+    }
+
+    /** A new call must not overtake those that waited for the lease which it finds. */
+    void releaseIfDecided(int shard) {
+        Queue queue = queues.isEmpty() ? null : queues.get(shard);
+        if (queue == null) {
+            return;
+        }
+        if (queue.node != null) {
+            if (witnesses.judge(shard, queue.node) != Rounds.Verdict.PENDING) {
+                release(shard);
+            }
+        } else if (rounds.view().routes() != null) {
+            queue.held.forEach(held -> held.call.setback = null);
+            release(shard);
+        } else if (rounds.read(Rounds::hasHeardSeeds)) {
+            explain(shard, queue);
             release(shard);
         }
     }

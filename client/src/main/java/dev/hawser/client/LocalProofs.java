@@ -3,8 +3,6 @@ package dev.hawser.client;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.trust.RoutesProof;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,24 +11,22 @@ import org.jspecify.annotations.Nullable;
  * months, so it would otherwise take the word of any generation since the genesis. Thread-safe.
  */
 final class LocalProofs {
-    private final Shared shared;
+    private final Hash cluster;
+    private final SharedRounds rounds;
     private final Supplier<Reply> source;
     private volatile @Nullable Reply taken;
 
-    LocalProofs(Shared shared, Supplier<Reply> source) {
-        this.shared = shared;
+    LocalProofs(Hash cluster, SharedRounds rounds, Supplier<Reply> source) {
+        this.cluster = cluster;
+        this.rounds = rounds;
         this.source = source;
     }
 
     void catchUp() {
         Reply latest = source.get();
         if (!latest.equals(taken)) {
-            RoutesProof proof = RoutesProof.decode(((Reply.RoutesProof) latest).proof());
-            ProvenRoutes routes = ProvenRoutes
-                    .founding(Hash.parse(shared.cluster()), Objects.requireNonNull(proof.genesis()), Retirements.NONE)
-                    .advance(proof);
-            shared.proven().updateAndGet(
-                    held -> held == null || routes.head.version() > held.head.version() ? routes : held);
+            ProvenRoutes own = ProvenRoutes.from(null, cluster, Retirements.NONE, (Reply.RoutesProof) latest);
+            rounds.tell(machine -> machine.learn(own));
             taken = latest;
         }
     }

@@ -88,11 +88,6 @@ final class NodeChannel implements NodeConnection.Listener {
         return node;
     }
 
-    /** The rank of the key that the node shows. Only while one of its replies is being handled. */
-    long rank() {
-        return Objects.requireNonNull(connection).node().rank();
-    }
-
     boolean isOpen() {
         return connection != null && trouble == null;
     }

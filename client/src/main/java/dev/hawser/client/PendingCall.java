@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.trust.DirectoryHead;
+import dev.hawser.transport.Identity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,8 @@ final class PendingCall {
     int hops;
     /** How often it has waited in vain for a lease. */
     int leaseTries;
+    /** Whether the seeds have had their chance to prove routes, which an operator's call can do without. */
+    boolean heardSeeds;
     /** For a lookup, the nodes that have refused it. */
     List<Integer> refusedBy = List.of();
     /** For a lookup, the head under which it asks for a proof. */
@@ -43,6 +46,9 @@ final class PendingCall {
     DirectoryHead head;
     /** Whether it is for one channel only, and ends with that channel's first setback. */
     boolean probe;
+    /** The last node that answered. */
+    @Nullable
+    Identity answeredBy;
     /** What goes on the wire. */
     Request outgoing;
     long sentAt;

@@ -3,8 +3,9 @@ package dev.hawser.client;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Retirements;
+import dev.hawser.client.trust.Rounds;
+import dev.hawser.client.trust.SignedRoutes;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Ed25519Library;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.VerifyingKey;
@@ -16,36 +17,30 @@ import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TrustChain;
-import java.util.ArrayList;
+import dev.hawser.wire.MalformedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A map of the cluster that follows from its id: by the genesis alone, or by a certificate of the directory's members.
- * It may be old. Whether a node in it is still a member is for {@link Leases} to find out. Immutable.
+ * It may be old. Whether a node in it is still a member is for {@link Rounds} to find out. Immutable.
  */
-final class ProvenRoutes {
-    private static final Ed25519Library BOUNCY_CASTLE = key -> (digest, signature) -> Ed25519.verify(signature, 0,
-            key.bits().toBytes(), 0, digest.toBytes(), 0, Hash.BYTES);
-
+final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
     final DirectoryHead head;
     final ClusterMap map;
     final Reply.Routes routes;
     /** What the profile and every proof so far have shown, which no later proof may contradict. */
     final Retirements known;
-    /** One for each node whose latest proof cannot be honest if these routes are. While there is any, they are not used. */
-    final List<Reply.Failure> objections;
     private final Hash cluster;
     private final VerifyingKey firstAuthority;
     private final RoutesProof evidence;
 
     private ProvenRoutes(Hash cluster, VerifyingKey firstAuthority, DirectoryHead head, ClusterMap map,
-            Retirements known, RoutesProof evidence, List<Reply.Failure> objections) {
+            Retirements known, RoutesProof evidence) {
         this.evidence = evidence;
-        this.objections = objections;
         this.cluster = cluster;
         this.firstAuthority = firstAuthority;
         this.head = head;
@@ -60,27 +55,42 @@ final class ProvenRoutes {
         ClusterMap map = founding.map();
         return new ProvenRoutes(cluster, founding.authority(),
                 new DirectoryHead(0, ClusterMap.digest(map.encode()), 0, Hash.ZERO), map,
-                learn(fromProfile, map, List.of(), List.of()), new RoutesProof(null, List.of(), List.of(), null, null),
-                List.of());
+                learn(fromProfile, map, List.of(), List.of()), new RoutesProof(null, List.of(), List.of(), null, null));
     }
 
-    Hash cluster() {
-        return cluster;
-    }
-
-    /** The proof by which these routes were taken, with their map. */
-    RoutesProof proof() {
-        return new RoutesProof(null, evidence.successions(), evidence.membershipProofs(), evidence.certificate(),
-                map.encode());
-    }
-
-    ProvenRoutes replacing(Reply.@Nullable Failure withdrawn, Reply.@Nullable Failure raised) {
-        List<Reply.Failure> standing = new ArrayList<>(objections);
-        standing.remove(withdrawn);
-        if (raised != null) {
-            standing.add(raised);
+    /** See {@link SignedRoutes.Proof}. */
+    static ProvenRoutes from(@Nullable ProvenRoutes base, Hash cluster, Retirements fromProfile,
+            Reply.RoutesProof reply) {
+        try {
+            RoutesProof proof = RoutesProof.decode(reply.proof());
+            return (base != null
+                    ? base
+                    : founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]), fromProfile))
+                    .advance(proof);
+        } catch (MalformedException e) {
+            throw new ProofException(Objects.requireNonNull(e.getMessage()));
         }
-        return new ProvenRoutes(cluster, firstAuthority, head, map, known, evidence, List.copyOf(standing));
+    }
+
+    @Override
+    public long version() {
+        return head.version();
+    }
+
+    @Override
+    public ClusterMap map() {
+        return map;
+    }
+
+    @Override
+    public ProvenRoutes follow(ProvenRoutes later) {
+        RoutesProof given = later.evidence;
+        ProvenRoutes next = later.version() == version()
+                ? this
+                : advance(new RoutesProof(null, given.successions(), given.membershipProofs(), given.certificate(),
+                        later.map.encode()));
+        ProofException.require(next.head.equals(later.head), "two heads have one version");
+        return next;
     }
 
     /**
@@ -95,7 +105,7 @@ final class ProvenRoutes {
             requireNotOlder(map);
             return this;
         }
-        TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), BOUNCY_CASTLE);
+        TrustChain chain = new TrustChain(cluster, firstAuthority, proof.successions(), PortableEd25519::verifier);
         List<VerifyingKey> authorities = chain.authorities();
         known.authorityKeys().forEach((epoch, key) -> ProofException.require(
                 epoch >= authorities.size() || key.equals(authorities.get(epoch).bits().toString()),
@@ -119,7 +129,7 @@ final class ProvenRoutes {
                 .filter(seal -> isInForce(seal) && signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
-                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)), proof, objections);
+                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)), proof);
     }
 
     /** A handover to a generation that is not yet known was made after all that is known, so by keys in force. */

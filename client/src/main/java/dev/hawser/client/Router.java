@@ -3,12 +3,15 @@ package dev.hawser.client;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.trust.Rounds;
+import dev.hawser.client.trust.Rounds.Verdict;
 import dev.hawser.protocol.Shards;
 import dev.hawser.transport.Identity;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, after each thing that happens to a call, whether it ends, moves on at once or waits. */
 final class Router implements NodeChannel.Observer {
@@ -18,52 +21,47 @@ final class Router implements NodeChannel.Observer {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long HINTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Retries retries;
     final Hedges hedges;
     private final IoThread ioThread;
     private final RoutingTable routingTable;
-    private final RoutesFetcher fetcher;
+    private final SharedRounds rounds;
+    private final Witnesses witnesses;
     private final MetadataFetcher metadataFetcher;
     private final LeaseQueue leaseQueue;
-    private final Leases leases;
+    private long hintsAskedAt;
 
-    Router(IoThread ioThread, Shared shared) {
+    Router(IoThread ioThread, Shared shared, SharedRounds rounds) {
         this.ioThread = ioThread;
+        this.rounds = rounds;
         routingTable = new RoutingTable(shared, ioThread.io, this);
         retries = new Retries(ioThread.io, this::dispatch, ioThread::wakeSoon);
         hedges = new Hedges(this::overdue, ioThread::wakeSoon);
-        fetcher = new RoutesFetcher(ioThread, shared, routingTable, this::dispatch, this::isInTouch,
-                this::unheardSinceIdle);
+        witnesses = new Witnesses(ioThread, shared, rounds, routingTable);
         metadataFetcher = new MetadataFetcher(ioThread, shared.locations(), routingTable, this::dispatch);
-        leaseQueue = new LeaseQueue(ioThread, routingTable, fetcher);
-        leases = leaseQueue.leases();
-    }
-
-    private boolean isInTouch() {
-        return leases.isInTouch();
-    }
-
-    private List<NodeChannel> unheardSinceIdle() {
-        return leases.unheardSinceIdle();
+        leaseQueue = new LeaseQueue(ioThread, rounds, witnesses);
+        hintsAskedAt = ioThread.now() - HINTS_NANOS;
     }
 
     void tick(int millis) {
         routingTable.tick(millis);
-        fetcher.tick();
+        witnesses.tick();
         leaseQueue.tick();
     }
 
     void dispatch(PendingCall call) {
         // A call that is out of time stays unsent, so that it fails for certain instead of as unknown.
-        if (call.done || expire(call, ioThread.now()) || !fetcher.ready(call) || !metadataFetcher.prepare(call)
+        if (call.done || expire(call, ioThread.now()) || !hasRoutes(call) || !metadataFetcher.prepare(call)
                 || retries.holdBack(call)) {
             return;
         }
-        if (call.shard != PendingCall.NO_SHARD) {
-            leases.renew(call.shard);
-        }
         NodeChannel channel = call.pinned != 0 ? routingTable.link(call.pinned) : routingTable.choose(call);
+        if (call.shard != PendingCall.NO_SHARD && (channel == null || !channel.isOpen())) {
+            // The members are dialled together, and may know of others.
+            witnesses.renew(call.shard);
+        }
         if (channel == null) {
             nowhereToGo(call);
         } else if (channel.congested()) {
@@ -75,41 +73,67 @@ final class Router implements NodeChannel.Observer {
         }
     }
 
+    /** Returns true if the call can be routed. Otherwise it is dispatched again, or failed, when that changes. */
+    private boolean hasRoutes(PendingCall call) {
+        routingTable.follow(rounds.view().routes());
+        if (routingTable.isProven()) {
+            leaseQueue.releaseIfDecided(PendingCall.NO_SHARD);
+            return true;
+        }
+        if (routingTable.unreachableSince(call.startedAt)) {
+            ioThread.finish(call, Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    rounds.read(machine -> machine.obstacle(Shards.DIRECTORY))
+                            + ". Check that the cluster is running and that the profile is its own"));
+            return false;
+        }
+        if (!call.needsLease && call.heardSeeds) {
+            return true;
+        }
+        witnesses.renew(Shards.DIRECTORY);
+        leaseQueue.hold(PendingCall.NO_SHARD, null, call, () -> {
+            call.heardSeeds |= rounds.read(Rounds::hasHeardSeeds);
+            dispatch(call);
+        });
+        return false;
+    }
+
     @Override
     public boolean maySend(NodeChannel channel, Identity node, PendingCall call) {
         if (!call.needsLease) {
             return true;
         }
-        int witnesses = witnessesFor(call, node);
-        Leases.Verdict verdict = leases.judge(witnesses, node, true);
-        Reply.Failure refusal = call.pinned == 0 ? null : leases.refusalSince(call.pinned, call.startedAt);
-        if (verdict == Leases.Verdict.HELD) {
+        int shard = shardFor(call, node);
+        Verdict verdict = witnesses.judge(shard, node);
+        if (verdict == Verdict.HELD) {
+            leaseQueue.releaseIfDecided(shard);
             return true;
-        } else if (verdict != Leases.Verdict.PENDING) {
+        }
+        Reply.Failure refusal = call.pinned == 0
+                ? null
+                : rounds.<Reply.@Nullable Failure>read(machine -> machine.failure(call.pinned));
+        if (verdict != Verdict.PENDING) {
             distrust(channel, call, verdict);
         } else if (refusal != null && call.leaseTries > 0) {
             ioThread.finish(call, refusal);
         } else {
             call.lastNode = call.shard == PendingCall.NO_SHARD && call.leaseTries > 0 ? node.node() : call.lastNode;
-            leaseQueue.hold(witnesses, node, call, () -> dispatch(call));
+            leaseQueue.hold(shard, node, call, () -> dispatch(call));
         }
         return false;
     }
 
     /** The shard whose members must confirm a node. If the call concerns none, any of several will do. */
-    private int witnessesFor(PendingCall call, Identity node) {
+    private int shardFor(PendingCall call, Identity node) {
         if (call.shard != PendingCall.NO_SHARD) {
             return call.shard;
         }
         List<Integer> shards = routingTable.witnessShards(node.node());
-        int shard = shards.stream().filter(each -> leases.judge(each, node, false) == Leases.Verdict.HELD).findFirst()
+        return shards.stream().filter(each -> witnesses.holds(each, node)).findFirst()
                 .orElse(shards.get(call.leaseTries % shards.size()));
-        leases.renew(shard);
-        return shard;
     }
 
-    private void distrust(NodeChannel channel, PendingCall call, Leases.Verdict verdict) {
-        if (verdict == Leases.Verdict.RETIRED_KEY) {
+    private void distrust(NodeChannel channel, PendingCall call, Verdict verdict) {
+        if (verdict == Verdict.RETIRED_KEY) {
             // After a rotation the node shows its new key on the next connection.
             channel.close("shows a retired key");
             call.setback = channel.setback();
@@ -136,7 +160,7 @@ final class Router implements NodeChannel.Observer {
         }
         if (call.shard != PendingCall.NO_SHARD) {
             // The answer to a long poll needs a lease as well.
-            leases.renew(call.shard);
+            witnesses.renew(call.shard);
         }
         if (now - call.sentAt > PATIENCE_NANOS + call.holdNanos()) {
             overdue(channel, call);
@@ -162,9 +186,23 @@ final class Router implements NodeChannel.Observer {
         }
         call.setback = Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no node " + call.pinned);
         if (!call.needsLease) {
-            fetcher.askForAddresses();
+            askForAddresses();
         }
         failOnceRoutesAreFresh(call);
+    }
+
+    /** An operator's call wants a node that no certificate names yet, as when the directory has no quorum. */
+    private void askForAddresses() {
+        if (ioThread.now() - hintsAskedAt >= HINTS_NANOS) {
+            hintsAskedAt = ioThread.now();
+            for (NodeChannel seed : routingTable.seeds()) {
+                ioThread.probe(seed, Request.Routes.KEYLESS, (by, reply) -> {
+                    if (reply instanceof Reply.Routes hints) {
+                        routingTable.addUnproven(hints.nodes());
+                    }
+                });
+            }
+        }
     }
 
     private void failOnceRoutesAreFresh(PendingCall call) {
@@ -181,19 +219,20 @@ final class Router implements NodeChannel.Observer {
         } else {
             retries.pause(call);
         }
-        fetcher.stuck();
+        witnesses.stuck();
     }
 
     @Override
     public void replied(NodeChannel channel, Identity node, PendingCall call, Reply reply) {
+        call.answeredBy = node;
         if (call.needsLease) {
-            int witnesses = witnessesFor(call, node);
-            Leases.Verdict verdict = leases.judge(witnesses, node, true);
-            if (verdict == Leases.Verdict.PENDING) {
+            int shard = shardFor(call, node);
+            Verdict verdict = witnesses.judge(shard, node);
+            if (verdict == Verdict.PENDING) {
                 // Retirement is for good, so a node that is confirmed later was also a member when it answered.
-                leaseQueue.hold(witnesses, node, call, () -> replied(channel, node, call, reply));
+                leaseQueue.hold(shard, node, call, () -> replied(channel, node, call, reply));
                 return;
-            } else if (verdict != Leases.Verdict.HELD) {
+            } else if (verdict != Verdict.HELD) {
                 lost(channel, call);
                 return;
             }
@@ -217,8 +256,8 @@ final class Router implements NodeChannel.Observer {
             routingTable.leads(call.shard, channel.node());
         }
         if (call.request instanceof Request.Routes && !call.probe) {
-            fetcher.take(channel, reply);
-            if (fetcher.isInDoubt()) {
+            witnesses.offered(channel, Objects.requireNonNull(call.answeredBy), reply);
+            if (rounds.view().disputed()) {
                 retries.pause(call);
             } else {
                 answer(call, routingTable.proven().routes);
@@ -233,7 +272,7 @@ final class Router implements NodeChannel.Observer {
         if (call.attemptEnded(channel, false)) {
             call.setback = Reply.Failure.of(ErrorCode.BEHIND, channel + " does not prove where the tenant lives");
             // The call does not wait for this proof, which a liar would withhold.
-            fetcher.fetch(channel, () -> {});
+            witnesses.inquire(channel);
             retries.pause(call);
         }
     }
@@ -241,6 +280,13 @@ final class Router implements NodeChannel.Observer {
     private void refused(NodeChannel channel, PendingCall call, Reply.Failure failure) {
         boolean unknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
         if (!call.attemptEnded(channel, unknown)) {
+            return;
+        }
+        if (failure.code() == ErrorCode.OVERLOADED && failure.version() > 0 && call.pinned == 0 && !call.probe) {
+            // The node says that this is a burst, so the same one is asked again.
+            call.setback = failure;
+            retries.found(call);
+            retries.pause(call);
             return;
         }
         boolean worthRetrying = switch (failure.code()) {
@@ -258,7 +304,7 @@ final class Router implements NodeChannel.Observer {
         }
         int hint = routingTable.isProven() && routingTable.seats(call, failure.tryNode()) ? failure.tryNode() : 0;
         if (failure.code() == ErrorCode.MISROUTED && routingTable.isProven() && (hint == 0 || call.hops > 0)) {
-            fetcher.mayBeStale(channel);
+            witnesses.mayBeStale(channel);
         }
         if (call.isAppend() && failure.code() == ErrorCode.BEHIND && failure.tryNode() == 0) {
             // The leader has yet to hear of this tenant or key, which must not hold up the shard's other tenants.

@@ -86,9 +86,19 @@ final class RoutingTable {
         return channel != null && channel.usable();
     }
 
-    boolean isHealthy(int node) {
-        NodeChannel channel = channels.get(node);
-        return channel != null && !channel.inTrouble();
+    /** The channel that is kept to an address, as a member's or a seed's. */
+    @Nullable
+    NodeChannel linkAt(String address, int node) {
+        NodeChannel member = channels.get(node);
+        return member != null && member.address.equals(address)
+                ? member
+                : seeds.stream().filter(seed -> seed.address.equals(address)).findFirst().orElse(null);
+    }
+
+    /** A channel for one question, which the routes cannot close and which refuses only the keys that are so known. */
+    NodeChannel linkApart(String address, Retirements known) {
+        return new NodeChannel(0, address, channel -> io.dial(address, 0, node -> keyFloor(known, node), channel),
+                shared.passes(), observer, io);
     }
 
     /** Takes the latest proven routes, and whatever the application's own source of routes says now. */
@@ -161,15 +171,7 @@ final class RoutingTable {
         return map().seating(Shards.DIRECTORY).generations().get(0);
     }
 
-    /** Whom to ask in a survey: the seeds, and the directory's members if they are known. */
-    List<NodeChannel> toSurvey() {
-        Stream<NodeChannel> members = proven == null
-                ? Stream.empty()
-                : directoryMembers().stream().map(this::link).filter(Objects::nonNull);
-        return Stream.concat(seeds().stream(), members).distinct().toList();
-    }
-
-    /** Whom to ask for the first routes: the profile's seeds or, without any, nodes that the application names. */
+    /** Whom to ask for addresses: the profile's seeds or, without any, nodes that the application names. */
     List<NodeChannel> seeds() {
         List<NodeChannel> all = new ArrayList<>(seeds.isEmpty() ? channels.values() : seeds);
         while (all.size() > MAX_SEEDS_ASKED) {
@@ -306,7 +308,7 @@ final class RoutingTable {
         return keyFloor(proven == null ? shared.retirements() : proven.known, node);
     }
 
-    long keyFloor(Retirements known, int node) {
+    private long keyFloor(Retirements known, int node) {
         long floor = known.keyFloor(node);
         if (hints != null && node >= 1 && node <= hints.nodes().size() && hints.nodes().get(node - 1).id() == node) {
             floor = Math.max(floor, hints.nodes().get(node - 1).keyFloor());

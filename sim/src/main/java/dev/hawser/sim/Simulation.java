@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.client.Conspiracy;
+import dev.hawser.sim.client.Takeover;
 import dev.hawser.sim.client.Workload;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Fault;
@@ -52,6 +53,8 @@ public final class Simulation {
             Fault.ROTATE_AUTHORITY, Fault.ADD_TENANT);
     /** One seed in so many has real clients, which take longer: they must outlive their leases. */
     static final int CLIENT_SHARE = 10;
+    /** One in so many of those has a {@link Takeover}. */
+    private static final int TAKEOVER_SHARE = 7;
 
     private Simulation() {}
 
@@ -68,6 +71,9 @@ public final class Simulation {
 
     /** The same, with real clients as well. Two times in three, nodes lie to them. */
     public static Result runWithClients(long seed, @Nullable Consumer<String> tracer) {
+        if (seed % TAKEOVER_SHARE == TAKEOVER_SHARE - 1) {
+            return runWithTakeover(seed, tracer);
+        }
         Dice dice = new Dice(seed);
         boolean lying = !dice.oneIn(3);
         int replicas = dice.among(3, 5);
@@ -84,6 +90,24 @@ public final class Simulation {
             }
             workload.start();
             play(world, operator, faults, 10 * SECOND, workload::stop);
+            workload.requireService();
+        });
+    }
+
+    /** Real clients against a retired majority. No fault may hide the honest nodes from them. */
+    private static Result runWithTakeover(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        World world = new World(dice, Takeover.shape(dice), tracer);
+        world.watch(new NoFalseAlarms(world));
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Workload workload = new Workload(world, operator);
+            Takeover takeover = new Takeover(world, operator, workload);
+            workload.start();
+            play(world, operator, List.of(Fault.ADD_TENANT), 3 * SECOND, () -> {
+                takeover.run();
+                workload.stop();
+            });
             workload.requireService();
         });
     }

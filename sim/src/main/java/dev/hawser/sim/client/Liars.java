@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class Liars implements Watcher {
     private @Nullable Tactic tactic;
     private boolean obstructing = true;
     private boolean squatting;
+    private boolean biding;
 
     Liars(World world) {
         this.world = world;
@@ -66,6 +68,22 @@ public final class Liars implements Watcher {
         steal(machine);
     }
 
+    /** They get the keys that these nodes have now, and are honest until all of those have expired. */
+    void bide(List<Machine> machines) {
+        biding = true;
+        machines.forEach(this::steal);
+    }
+
+    /** Whether they may be a majority. Then no client can be right that reaches only them. */
+    boolean areBiding() {
+        return biding;
+    }
+
+    boolean haveOnlyExpiredKeys() {
+        return keys.stream().map(Signer::keyCertificate).allMatch(key -> expiries
+                .isKeyExpired(new Identity(world.cluster().toString(), Identity.Role.NODE, key.node(), key.rank())));
+    }
+
     /** From now on they use only this tactic, or with null any. */
     public void use(@Nullable Tactic only) {
         tactic = only;
@@ -83,7 +101,7 @@ public final class Liars implements Watcher {
     }
 
     Set<Integer> nodes() {
-        return corrupt;
+        return keys.stream().map(key -> key.keyCertificate().node()).collect(Collectors.toCollection(TreeSet::new));
     }
 
     @Override
@@ -121,7 +139,9 @@ public final class Liars implements Watcher {
     /** {@code honestly} gives the request to the node's real process. */
     void answer(Identity shown, Request request, Consumer<Consumer<Reply>> honestly, Consumer<Reply> reply) {
         Integer shard = world.history.shardOf(request);
-        if (shard == null || isExpired(shown, shard)) {
+        if (biding && !haveOnlyExpiredKeys()) {
+            honestly.accept(reply);
+        } else if (shard == null || isExpired(shown, shard)) {
             lie(shown, request, shard, reply);
         } else if (!obstructing || (tactic == null && dice.oneIn(3))) {
             honestly.accept(reply);

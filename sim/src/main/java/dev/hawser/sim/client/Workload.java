@@ -23,6 +23,7 @@ import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,7 @@ public final class Workload implements Watcher {
     private final List<Program> programs = new ArrayList<>();
     private final Map<String, String> tokens = new HashMap<>();
     private final List<Retirements> profiles = new ArrayList<>(List.of(Retirements.NONE));
+    private final Set<Program> idle = new HashSet<>();
     private int tenants;
     private int events;
     private boolean stopped;
@@ -82,6 +84,31 @@ public final class Workload implements Watcher {
         programs.stream().filter(_ -> !dice.oneIn(4)).forEach(this::sleepInMidCall);
     }
 
+    /** Each program idles, sleeps or goes on calling with no network, until the result is run. Honest nodes are slower then. */
+    public Runnable sendAway() {
+        List<Program> away = List.copyOf(programs);
+        for (Program program : away) {
+            SimulatedIo io = program.application.io;
+            switch (dice.nextInt(5)) {
+                case 0, 1 -> io.cutOffFrom(
+                        world.machines().stream().map(machine -> machine.node).collect(Collectors.toSet()));
+                case 2, 3 -> idle.add(program);
+                default -> io.pause();
+            }
+        }
+        return () -> {
+            idle.clear();
+            for (Program program : away) {
+                long lag = dice.spread(MILLI, 80 * MILLI);
+                world.machines().stream().filter(machine -> isHonestMember(machine.node))
+                        .forEach(machine -> program.application.io.lag(machine.node, lag));
+                program.application.io.cutOffFrom(Set.of());
+                wake(program);
+            }
+            live(launch(Retirements.NONE));
+        };
+    }
+
     public void stop() {
         stopped = true;
         liars.stopObstructing();
@@ -101,7 +128,12 @@ public final class Workload implements Watcher {
             world.scheduler.run(2 * SECOND);
             world.reach(Landmark.SERVED_WITHOUT_DIRECTORY);
         }
-        launch(Retirements.NONE);
+        if (liars.areBiding()) {
+            // A client that has seen a majority's keys contradict the truth stops, until it gets a current profile.
+            programs.clear();
+        } else {
+            launch(Retirements.NONE);
+        }
         launch(applications.currentProfile());
         List<Application> served = programs.stream().map(Program::application)
                 .filter(application -> application.seeds.stream().anyMatch(this::isHonestMember)).toList();
@@ -160,7 +192,7 @@ public final class Workload implements Watcher {
         }
         SimulatedIo io = program.application.io;
         long rest = dice.spread(10 * MILLI, SECOND);
-        if (!io.isPaused()) {
+        if (!io.isPaused() && !idle.contains(program)) {
             call(program);
             switch (dice.nextInt(40)) {
                 case 0, 1 -> rest = dice.nextLong(4 * SECOND, 9 * SECOND);
@@ -175,6 +207,9 @@ public final class Workload implements Watcher {
     }
 
     private void leaveWithLiars(SimulatedIo io) {
+        if (liars.areBiding()) {
+            return;
+        }
         io.cutOffFrom(world.machines().stream().map(machine -> machine.node)
                 .filter(node -> !liars.nodes().contains(node)).collect(Collectors.toSet()));
         world.scheduler.after(dice.spread(100 * MILLI, 9 * SECOND), () -> io.cutOffFrom(Set.of()));

@@ -12,6 +12,7 @@ import dev.hawser.api.Lease;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
+import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.client.Application;
 import dev.hawser.sim.client.Applications;
@@ -89,6 +90,57 @@ class ClientTrustTest {
             client.io.lag(stage.d.node, 150 * MILLI);
             client.io.resume();
             Stage.assertRefused(outcome(stage, call), ErrorCode.OUTCOME_UNKNOWN);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REASSURE", "FORGE"})
+    void slowHonestMembersSaveABusyClientThatWasCutOffWhileAMajorityRetired(Tactic tactic) {
+        Stage.play(stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            client.io.cutOffFrom(Set.copyOf(Stage.ids(stage.a, stage.b, stage.c, stage.d, stage.e)));
+            for (int i = 0; i < 60; i++) {
+                stage.world.scheduler.after(i * 250L * MILLI, () -> client.call(stage.newRead(null)));
+            }
+            retireAMajority(stage, applications, tactic);
+            List.of(stage.d, stage.e).forEach(honest -> client.io.lag(honest.node, 30 * MILLI));
+            client.io.cutOffFrom(Set.of());
+            Stage.assertRefused(outcome(stage, client.call(stage.newAppend())), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void slowHonestSeedsSaveAnIdleClientWhoseWholeShardWasRemoved() {
+        Stage.play(10, 1, stage -> {
+            Applications applications = new Applications(stage.world);
+            List<Machine> old = stage.nodes.subList(0, 5);
+            Machine[] others = stage.nodes.subList(5, 10).toArray(Machine[]::new);
+            Application client = applications.start(Stage.ids(others), Retirements.NONE, 1);
+            assertInstanceOf(Reply.Appended.class, outcome(stage, client.call(stage.newAppend())));
+            old.forEach(applications.liars::steal);
+            stage.operator.move(DIRECTORY, Stage.ids(others));
+            stage.moveAndWait(others);
+            stage.settle();
+            old.forEach(member -> stage.operator.order(Change.RemoveNode.byForce(member.node)));
+            stage.until("they are removed", stage.operator::isIdle);
+            stage.run(OUTLAST + SECOND);
+            applications.liars.use(Tactic.REASSURE);
+            Stage.ids(others).forEach(honest -> client.io.lag(honest, 2 * MILLI));
+            assertInstanceOf(Reply.Appended.class, outcome(stage, client.call(stage.newAppend())));
+        });
+    }
+
+    @Test
+    void aBusyClientNeverWaitsForASilentWitness() {
+        Stage.play(stage -> {
+            Application client = served(stage, new Applications(stage.world));
+            client.io.cutOffFrom(Set.of(stage.e.node));
+            for (int i = 0; i < 120; i++) {
+                Invocation call = client.call(stage.newAppend());
+                stage.run(100 * MILLI);
+                assertInstanceOf(Reply.Appended.class, call.reply(), call.toString());
+            }
         });
     }
 

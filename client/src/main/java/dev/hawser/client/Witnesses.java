@@ -1,0 +1,140 @@
+package dev.hawser.client;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.client.trust.Rounds;
+import dev.hawser.client.trust.Rounds.Question;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.transport.Identity;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the questions of {@link Rounds} over one I/O thread's connections, and gives it the answers. */
+final class Witnesses {
+    private static final long WHEN_STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long WHEN_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_INQUIRIES = 8;
+
+    /** A lease that needs nothing more until the next round, so that most calls take no lock. */
+    private record Grant(SharedRounds.View view, int revision, long rank, long until) {}
+
+    private final IoThread ioThread;
+    private final Shared shared;
+    private final SharedRounds rounds;
+    private final RoutingTable routingTable;
+    private final LongObjectHashMap<Grant> grants = new LongObjectHashMap<>();
+    private final Set<NodeChannel> inquiries = new HashSet<>();
+    private long inquiredAt;
+
+    Witnesses(IoThread ioThread, Shared shared, SharedRounds rounds, RoutingTable routingTable) {
+        this.ioThread = ioThread;
+        this.shared = shared;
+        this.rounds = rounds;
+        this.routingTable = routingTable;
+        inquiredAt = ioThread.now();
+    }
+
+    void renew(int shard) {
+        tell(machine -> machine.renew(shard, routingTable::keyFloor));
+    }
+
+    void tick() {
+        tell(Rounds::review);
+    }
+
+    /** Also renews the lease, when that is due. */
+    Rounds.Verdict judge(int shard, Identity node) {
+        long key = (long) Shards.ordinal(shard) * Integer.MAX_VALUE + node.node();
+        Grant grant = grants.get(key);
+        if (grant != null && grant.view.equals(rounds.view()) && grant.revision == routingTable.revision()
+                && grant.rank == node.rank() && rounds.clock.nanos() - grant.until < 0) {
+            return Rounds.Verdict.HELD;
+        }
+        renew(shard);
+        return rounds.read(machine -> {
+            if (machine.holdsUntilNextRound(shard, node, routingTable::keyFloor)) {
+                grants.put(key, new Grant(rounds.view(), routingTable.revision(), node.rank(), machine.nextRoundAt()));
+                return Rounds.Verdict.HELD;
+            }
+            return machine.judge(shard, node, routingTable::keyFloor);
+        });
+    }
+
+    /** Whether the lease holds already. */
+    boolean holds(int shard, Identity node) {
+        return rounds.read(machine -> machine.judge(shard, node, routingTable::keyFloor)) == Rounds.Verdict.HELD;
+    }
+
+    /** A node may have newer routes than this client. */
+    void mayBeStale(NodeChannel channel) {
+        if (ioThread.now() - inquiredAt >= WHEN_STALE_NANOS) {
+            inquire(channel);
+        }
+    }
+
+    /** A call is getting nowhere, which stale routes could explain. */
+    void stuck() {
+        if (ioThread.now() - inquiredAt >= WHEN_STUCK_NANOS && routingTable.isProven()) {
+            // A seed may be the only node left that this client knows; a member, the only honest one.
+            routingTable.anySeedAndMember().forEach(this::inquire);
+        }
+    }
+
+    void inquire(NodeChannel channel) {
+        inquiredAt = ioThread.now();
+        if (inquiries.size() < MAX_INQUIRIES && inquiries.add(channel)) {
+            ask(inquiry(channel), () -> inquiries.remove(channel));
+        }
+    }
+
+    /** Takes a proof that the application asked a node for. */
+    void offered(NodeChannel channel, Identity node, Reply proof) {
+        take(inquiry(channel), node, proof);
+    }
+
+    private Question<ProvenRoutes> inquiry(NodeChannel channel) {
+        return rounds.read(machine -> machine.inquiry(channel.address, channel.node()));
+    }
+
+    private void tell(Consumer<Rounds<ProvenRoutes>> input) {
+        var questions = rounds.tell(input);
+        routingTable.follow(rounds.view().routes());
+        questions.forEach(question -> ask(question, () -> {}));
+    }
+
+    private void ask(Question<ProvenRoutes> question, Runnable ended) {
+        ProvenRoutes base = question.base();
+        long known = base == null ? Request.ProveRoutes.NOTHING : base.map.version();
+        NodeChannel usual = question.afresh() ? null : routingTable.linkAt(question.witness(), question.node());
+        NodeChannel channel = usual != null
+                ? usual
+                : routingTable.linkApart(question.witness(), base == null ? shared.retirements() : base.known);
+        ioThread.probe(channel, question.forProof() ? new Request.ProveRoutes(known) : new Request.Confirm(known),
+                (by, reply) -> {
+                    if (usual == null) {
+                        channel.close("is no longer needed");
+                    }
+                    ended.run();
+                    take(question, by, reply);
+                });
+    }
+
+    private void take(Question<ProvenRoutes> question, @Nullable Identity by, Reply reply) {
+        tell(machine -> {
+            if (by != null && reply instanceof Reply.Confirmation confirmation) {
+                machine.confirmed(question, by, confirmation);
+            } else if (by != null && reply instanceof Reply.RoutesProof proof) {
+                machine.proved(question, by,
+                        base -> ProvenRoutes.from(base, Hash.parse(shared.cluster()), shared.retirements(), proof));
+            } else {
+                machine.failed(question, by != null, (Reply.Failure) reply);
+            }
+        });
+        rounds.watchers.forEach(Runnable::run);
+    }
+}
