@@ -157,11 +157,20 @@ public sealed interface Reply {
      *
      * @param tryNode a node more likely to serve the request, or 0
      * @param version the stream's version for {@code VERSION_CONFLICT}; the node's routing version for
-     *     {@code MISROUTED}
+     *     {@code MISROUTED}; for {@code OVERLOADED}, 1 if it is only {@linkplain #isBurst a burst}
      */
     record Failure(ErrorCode code, String message, int tryNode, long version) implements Reply {
         public static Failure of(ErrorCode code, String message) {
             return new Failure(code, message, 0, 0);
+        }
+
+        public static Failure burst(String message) {
+            return new Failure(ErrorCode.OVERLOADED, message, 0, 1);
+        }
+
+        /** Whether the node expects to have room soon, so that a client asks it again instead of telling its caller. */
+        public boolean isBurst() {
+            return code == ErrorCode.OVERLOADED && version > 0;
         }
 
         @Override

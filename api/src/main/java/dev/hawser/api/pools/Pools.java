@@ -19,6 +19,7 @@ public final class Pools {
         return new Pools(resource -> switch (resource) {
             case BYTES -> Math.max(memory / 2, 16 * MIB);
             case BUFFERS -> Math.max(memory / 8, 16 * MIB);
+            case APPENDS -> Math.min(Math.max(memory / 8, 6 * MIB), 256 * MIB);
             case READS -> 32_768;
             case BULK_READS, CALLS -> 1024;
             case PROOFS -> 128;

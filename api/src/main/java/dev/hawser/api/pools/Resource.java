@@ -8,6 +8,8 @@ public enum Resource {
     BYTES("memory"),
     /** Bytes that a connection holds for no admitted request: unfinished frames and heads, and unread refusals. */
     BUFFERS("connection buffers"),
+    /** The part of {@link #BYTES} that is admitted appends: the burst that a node absorbs. */
+    APPENDS("room for appends"),
     /** Reads and feed requests that are not yet answered, most of which only wait. */
     READS("reads"),
     /** Long pages that are being built, or are waiting their turn. */

@@ -3,7 +3,6 @@ package dev.hawser.engine.directory;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
-import dev.hawser.api.Request;
 import dev.hawser.directory.Endorsements;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.liveness.Heartbeat;
@@ -163,14 +162,14 @@ public final class DirectoryWriter {
                 .map(record -> Event.binary(Long.toHexString(random.nextLong()), "", record)).toList();
         UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "directory", Id128.random(random),
                 events);
-        Appends.of(shard).submit(new PendingAppend(loop, null, 0, answer -> {
+        Appends.of(shard).submit(new PendingAppend(loop, unsequenced, answer -> {
             if (answer instanceof Reply.Appended appended) {
                 long index = loop.store.findVersion(Shards.DIRECTORY, unsequenced.streamKey(), appended.version());
                 unapplied.add(new Submitted(index, reply, loop.now()));
             } else {
                 reply.accept(answer);
             }
-        }, unsequenced, Request.Append.ANY_VERSION, 0));
+        }));
     }
 
     public void publish() {

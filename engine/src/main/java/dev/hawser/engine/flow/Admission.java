@@ -1,52 +1,121 @@
 package dev.hawser.engine.flow;
 
-import dev.hawser.protocol.ids.Id128;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.api.pools.Reservation;
+import dev.hawser.api.pools.Resource;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the work that clients have in flight, and refuses overload before it costs anything. Past a quarter of the
- * bound, a tenant gets no more than a share of what is still free, so one that floods is refused first.
- * Thread-safe.
+ * Decides whether a node takes an append, before the append has cost it anything. One that is taken waits in the
+ * {@link FairQueue} if need be, so a burst is only slow. Overload is told from a burst by a backlog that keeps growing.
+ * The node then sheds: it refuses what would have to wait, until the excess ends.
  */
 public final class Admission {
-    private final long least;
-    private volatile long limit;
-    private final AtomicLong total = new AtomicLong();
-    /** Only tenants with work in flight, so the bound on that bounds this. */
-    private final Map<Id128, Long> byTenant = new ConcurrentHashMap<>();
+    private static final long PERIOD_NANOS = 500_000_000;
+    /** A backlog is overload once it has grown for so many periods running, and is more than was served in them. */
+    private static final int PERIODS = 4;
+    /** While shedding, the wait that keeps the queue from running dry. */
+    private static final long SHORT_WAIT_NANOS = 40_000_000;
+    /** Half of a caller's usual deadline. */
+    private static final long LONGEST_WAIT_NANOS = 5_000_000_000L;
+    /** Shedding ends with a period in which less than this part was refused. */
+    private static final int FEW_REFUSALS = 32;
 
-    /** However low the limit is set, tenants with little in flight are let in up to {@code least} in all. */
-    public Admission(long limit, long least) {
-        this.least = least;
-        this.limit = limit;
+    private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
+            "this node is offered more appends than it can serve; slow down and retry");
+    private static final Reply.Failure BURST = Reply.Failure.burst("this node has too many appends waiting");
+
+    private final FairQueue queue;
+    private final LongAdder overflowedBytes = new LongAdder();
+    private final LongAdder shedBytes = new LongAdder();
+    /** The tenants that alone overload the node. Their neighbours' bursts are still absorbed. */
+    private volatile Set<Payer> flooders = Set.of();
+    private volatile boolean shedsAll;
+    /** How many appends the node serves in a short wait. */
+    private volatile long shortLine;
+
+    /** For each of the last periods. */
+    private final long[] servedBytes = new long[PERIODS];
+    private int period;
+    private long periodEnd;
+    private long lastBacklog;
+    private int growingPeriods;
+    private int overflowingPeriods;
+
+    public Admission(FairQueue queue, long now) {
+        this.queue = queue;
+        periodEnd = now;
     }
 
-    public boolean enter(Id128 tenant, long cost) {
-        long used = total.get();
-        if (used >= Math.max(limit, least)
-                || (used > limit / 4 && byTenant.getOrDefault(tenant, 0L) > Math.max(limit - used, limit / 4) / 4)) {
-            return false;
+    /** From any thread. Returns the refusal, or adds the append to the reservation. */
+    public Reply.@Nullable Failure admit(Payer tenant, FairQueue.Lane lane, Reservation reservation, long bytes,
+            long now) {
+        if (sheds(tenant)
+                && (queue.tenantsInLine(lane) > shortLine || queue.waitedNanos(tenant, now) > SHORT_WAIT_NANOS)) {
+            shedBytes.add(bytes);
+            return OVERLOADED;
         }
-        add(tenant, cost);
-        return true;
+        return reservation.add(Resource.APPENDS, bytes) ? null : overflow(tenant, bytes);
     }
 
-    public void limitTo(long newLimit) {
-        limit = newLimit;
+    private boolean sheds(Payer tenant) {
+        return shedsAll || flooders.contains(tenant);
     }
 
-    public long used() {
-        return total.get();
+    /** An append that there is no room or time for. Until that is known to be overload, its client asks again. */
+    private Reply.Failure overflow(Payer tenant, long bytes) {
+        boolean sheds = sheds(tenant);
+        (sheds ? shedBytes : overflowedBytes).add(bytes);
+        return sheds ? OVERLOADED : BURST;
     }
 
-    public void leave(Id128 tenant, long cost) {
-        add(tenant, -cost);
+    /** On the loop, several times a period. */
+    public void tick(long now) {
+        queue.advance();
+        if (now - periodEnd >= 0) {
+            periodEnd = now + PERIOD_NANOS;
+            queue.refuseOlderThan(LONGEST_WAIT_NANOS, this::overflow);
+            FairQueue.Served served = queue.takeServed();
+            shortLine = served.appends() * SHORT_WAIT_NANOS / PERIOD_NANOS;
+            review(served.bytes(), queue.waitingBytes());
+        }
     }
 
-    private void add(Id128 tenant, long cost) {
-        total.addAndGet(cost);
-        byTenant.merge(tenant, cost, (held, more) -> held + more == 0 ? null : held + more);
+    private void review(long served, long backlog) {
+        period = (period + 1) % PERIODS;
+        servedBytes[period] = served;
+        boolean overflowed = overflowedBytes.sumThenReset() > 0;
+        // A period in which nothing commits is a failover or a pause, and says nothing of capacity.
+        growingPeriods = served > 0 && (overflowed || backlog > lastBacklog) ? growingPeriods + 1 : 0;
+        overflowingPeriods = served > 0 && overflowed ? overflowingPeriods + 1 : 0;
+        lastBacklog = backlog;
+        long shed = shedBytes.sumThenReset();
+        if (overflowingPeriods >= PERIODS
+                || (growingPeriods >= PERIODS && backlog > Arrays.stream(servedBytes).sum())) {
+            startShedding();
+        } else if (shedsAll && shed <= served / FEW_REFUSALS) {
+            shedsAll = false;
+        } else if (shed == 0) {
+            flooders = Set.of();
+        }
+    }
+
+    /** If refusing the flooders has not been enough, the cause is wider. */
+    private void startShedding() {
+        Set<Payer> heaviest = queue.fewWithMostOfBacklog();
+        if (flooders.containsAll(heaviest)) {
+            shedsAll = true;
+        } else {
+            flooders = Stream.concat(flooders.stream(), heaviest.stream()).collect(Collectors.toUnmodifiableSet());
+        }
+        growingPeriods = 0;
+        overflowingPeriods = 0;
     }
 }

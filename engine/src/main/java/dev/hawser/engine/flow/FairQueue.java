@@ -1,110 +1,308 @@
 package dev.hawser.engine.flow;
 
-import dev.hawser.protocol.ids.Id128;
+import dev.hawser.api.Reply;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.engine.loop.Settings;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one tenant from filling the links and disks that all share. Once an append is proposed, everything after it
- * waits for it, so a heavy tenant's excess waits here instead. Its window follows how long its appends take to commit.
- * Nothing is refused here: what waits still counts in {@link Admission}, which bounds it.
+ * Where admitted appends wait to be proposed. Once an append is proposed, everything after it waits for it in the links and
+ * disks that all share, so only a window of bytes is let through, and no tenant or shard may fill that. Tenants take
+ * turns by deficit round robin, and each one's appends keep their order. On the loop, except where it says otherwise.
  */
 public final class FairQueue {
     /** Any tenant may have this much proposed, and on top of it an eighth of what all have. */
-    private static final long LEAST_WINDOW_BYTES = 64 << 10;
+    private static final long LEAST_TENANT_BYTES = 64 << 10;
     private static final int SHARES = 8;
-    /** A tenant that has had the node to itself for this long delays nobody, and is not held back. */
+    /** A tenant that has had the node to itself for this long delays nobody here, and is held back less. */
     private static final long ALONE_NANOS = 1_000_000_000;
+    private static final long LEAST_WINDOW_BYTES = 3 << 20;
+    /** With one more append of the largest size, this bounds what a catch-up message must be able to hold. */
+    private static final long SHARD_BYTES = 4 << 20;
+    /** A shard that has committed nothing for this long may have stalled. */
+    private static final long STALLED_NANOS = 50_000_000;
+    private static final int QUANTUM_BYTES = 4 << 10;
+
+    /** An append, which is told exactly one of these. */
+    public interface Waiter {
+        /** If the append is proposed, that must be at once, with a call of {@link FairQueue#proposed}. */
+        void proceed(long waitedNanos);
+
+        void refuse(Reply.Failure refusal);
+    }
+
+    /** One shard's part of the window. */
+    public static final class Lane {
+        private long proposedBytes;
+        /** The tenants whose next append waits for room here. */
+        private @Nullable ArrayDeque<Account> blocked;
+        private volatile int blockedCount;
+        private long movedAt;
+    }
+
+    record Served(long appends, long bytes) {}
+
+    private record Queued(Waiter waiter, Lane lane, long bytes, long since) {}
 
     private static final class Account {
+        final Payer tenant;
         long proposedBytes;
+        /** What it may have proposed beyond the least. It follows how long its appends take to commit. */
         long window;
         /** Made for the first append that has to wait. */
         @Nullable
-        ArrayDeque<Runnable> waiting;
+        ArrayDeque<Queued> waiting;
+        long waitingBytes;
+        long credit;
+        /** Whether it is among {@link #turns}, or a lane's blocked. If not, only its own window holds it. */
+        boolean inLine;
 
-        boolean isWaiting() {
-            return waiting != null && !waiting.isEmpty();
+        Account(Payer tenant) {
+            this.tenant = tenant;
         }
     }
 
+    private final long windowBytes;
     private final LongSupplier clock;
-    private final LongSupplier targetNanos;
+    private final BooleanSupplier storeHasRoom;
     private final Executor later;
+    private final Runnable advance = this::advance;
+    private final CommitTime commitTime;
     /** Of tenants that have something proposed, or have lately had to wait. */
-    private final Map<Id128, Account> accounts = new HashMap<>();
+    private final Map<Payer, Account> accounts = new LinkedHashMap<>();
+    private final ArrayDeque<Account> turns = new ArrayDeque<>();
+    /** For other threads: since when each tenant's oldest append has waited, and how many tenants wait for a turn. */
+    private final Map<Payer, Long> waitingSince = new ConcurrentHashMap<>();
+    private volatile int tenantsInLine;
+    private boolean advanceIsDue;
     private long proposedBytes;
-    private Id128 lastTenant = Id128.ZERO;
+    private long waitingBytes;
+    private long servedBytes;
+    private long servedAppends;
+    private @Nullable Payer lastTenant;
     private long sharedUntil;
 
     /** {@code later} runs a task once the caller has returned. */
-    public FairQueue(LongSupplier clock, LongSupplier targetNanos, Executor later) {
+    public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, Executor later) {
+        windowBytes = Math.max(settings.queueBytes() / 3, LEAST_WINDOW_BYTES);
         this.clock = clock;
-        this.targetNanos = targetNanos;
+        this.storeHasRoom = storeHasRoom;
         this.later = later;
         sharedUntil = clock.getAsLong();
+        commitTime = new CommitTime(settings.maxLingerMicros(), sharedUntil);
     }
 
-    /** Runs the submission now, or else in its turn. One tenant's submissions keep their order. */
-    public void submit(Id128 tenant, Runnable submission) {
+    /** Lets the append proceed now, or else in its turn. */
+    public void submit(Payer tenant, Lane lane, long bytes, Waiter waiter) {
+        long now = clock.getAsLong();
         if (!tenant.equals(lastTenant)) {
-            sharedUntil = lastTenant.equals(Id128.ZERO) ? sharedUntil : clock.getAsLong() + ALONE_NANOS;
+            sharedUntil = lastTenant == null ? sharedUntil : now + ALONE_NANOS;
             lastTenant = tenant;
         }
         Account account = accounts.get(tenant);
-        if (account == null || (!account.isWaiting() && hasRoom(account))) {
-            submission.run();
+        if (turns.isEmpty() && nodeHasRoom() && lane.blocked == null && hasRoom(lane)
+                && (account == null || (account.waitingBytes == 0 && hasRoom(account)))) {
+            waiter.proceed(0);
             return;
         }
+        account = accounts.computeIfAbsent(tenant, Account::new);
         if (account.waiting == null) {
-            account.waiting = new ArrayDeque<>();
+            account.waiting = new ArrayDeque<>(2);
         }
-        account.waiting.add(submission);
+        account.waiting.add(new Queued(waiter, lane, bytes, now));
+        if (account.waitingBytes == 0) {
+            waitingSince.put(tenant, now);
+        }
+        account.waitingBytes += bytes;
+        waitingBytes += bytes;
+        offerTurn(account);
+        advanceSoon();
+    }
+
+    private boolean nodeHasRoom() {
+        return proposedBytes < windowBytes && storeHasRoom.getAsBoolean();
+    }
+
+    /** A shard that has stalled may hold no more than is free, which leaves room for the others. */
+    private boolean hasRoom(Lane lane) {
+        return lane.proposedBytes < SHARD_BYTES
+                && (lane.proposedBytes < Math.max(LEAST_TENANT_BYTES, windowBytes - proposedBytes)
+                        || clock.getAsLong() - lane.movedAt < STALLED_NANOS);
     }
 
     private boolean hasRoom(Account account) {
-        return account.proposedBytes < LEAST_WINDOW_BYTES + Math.max(account.window, proposedBytes / SHARES)
-                || clock.getAsLong() - sharedUntil >= 0;
+        return account.proposedBytes < windowBytes / 3
+                && (account.proposedBytes < LEAST_TENANT_BYTES + Math.max(account.window, proposedBytes / SHARES)
+                        || clock.getAsLong() - sharedUntil >= 0);
     }
 
-    public void proposed(Id128 tenant, int bytes) {
-        accounts.computeIfAbsent(tenant, _ -> new Account()).proposedBytes += bytes;
+    private void offerTurn(Account account) {
+        if (!account.inLine && account.waitingBytes > 0 && hasRoom(account)) {
+            account.inLine = true;
+            turns.add(account);
+        }
+    }
+
+    private void advanceSoon() {
+        if (!advanceIsDue && !turns.isEmpty()) {
+            advanceIsDue = true;
+            later.execute(advance);
+        }
+    }
+
+    /** Gives turns while there is room. */
+    void advance() {
+        advanceIsDue = false;
+        while (!turns.isEmpty() && nodeHasRoom()) {
+            takeTurn(turns.remove());
+        }
+        tenantsInLine = turns.size();
+    }
+
+    private void takeTurn(Account account) {
+        Queued next = account.waiting == null ? null : account.waiting.peek();
+        if (next != null && !hasRoom(next.lane)) {
+            if (next.lane.blocked == null) {
+                next.lane.blocked = new ArrayDeque<>();
+            }
+            next.lane.blocked.add(account);
+            next.lane.blockedCount = next.lane.blocked.size();
+            return;
+        }
+        account.inLine = false;
+        account.credit += account.credit > 0 ? 0 : QUANTUM_BYTES;
+        if (next != null && account.credit > 0) {
+            account.credit -= next.bytes;
+            dequeue(account).waiter.proceed(clock.getAsLong() - next.since);
+        }
+        offerTurn(account);
+    }
+
+    private Queued dequeue(Account account) {
+        ArrayDeque<Queued> waiting = Objects.requireNonNull(account.waiting);
+        Queued first = waiting.remove();
+        account.waitingBytes -= first.bytes;
+        waitingBytes -= first.bytes;
+        if (waiting.isEmpty()) {
+            waitingSince.remove(account.tenant);
+        } else {
+            waitingSince.put(account.tenant, waiting.element().since);
+        }
+        return first;
+    }
+
+    public void proposed(Payer tenant, Lane lane, long bytes) {
+        accounts.computeIfAbsent(tenant, Account::new).proposedBytes += bytes;
+        lane.movedAt = lane.proposedBytes == 0 ? clock.getAsLong() : lane.movedAt;
+        lane.proposedBytes += bytes;
         proposedBytes += bytes;
     }
 
-    /** A proposal has committed, or been given up, after this long. */
-    public void ended(Id128 tenant, int bytes, long tookNanos) {
+    /** A proposal has committed after this long. */
+    public void committed(Payer tenant, Lane lane, long bytes, long tookNanos) {
+        servedBytes += bytes;
+        servedAppends++;
+        long target = commitTime.target(tookNanos);
         Account account = Objects.requireNonNull(accounts.get(tenant));
-        account.proposedBytes -= bytes;
-        proposedBytes -= bytes;
-        ArrayDeque<Runnable> waiting = account.waiting;
-        if (waiting == null) {
-            if (account.proposedBytes == 0) {
-                accounts.remove(tenant);
-            }
-            return;
-        }
         // Over one window of commits, this scales the window by about the target over the time that they took.
-        long target = targetNanos.getAsLong();
-        if (tookNanos > target || !waiting.isEmpty()) {
-            account.window = Math.max(0, account.window + bytes * (target - tookNanos) / Math.max(target, tookNanos));
+        if (account.waiting != null && (tookNanos > target || account.waitingBytes > 0)) {
+            account.window = Math.clamp(account.window + bytes * (target - tookNanos) / Math.max(target, tookNanos), 0,
+                    windowBytes / 3);
         }
-        if (!waiting.isEmpty()) {
-            later.execute(() -> {
-                while (!waiting.isEmpty() && hasRoom(account)) {
-                    waiting.remove().run();
-                }
-            });
+        release(account, lane, bytes);
+    }
+
+    /** A proposal has been given up. */
+    public void abandoned(Payer tenant, Lane lane, long bytes) {
+        release(Objects.requireNonNull(accounts.get(tenant)), lane, bytes);
+    }
+
+    private void release(Account account, Lane lane, long bytes) {
+        account.proposedBytes -= bytes;
+        lane.proposedBytes -= bytes;
+        proposedBytes -= bytes;
+        if (account.waiting == null && account.proposedBytes == 0) {
+            accounts.remove(account.tenant);
+        }
+        lane.movedAt = clock.getAsLong();
+        if (lane.blocked != null) {
+            unblock(lane, lane.blocked);
+        }
+        offerTurn(account);
+        advanceSoon();
+    }
+
+    /** A few for each commit, since most of a long line would only be blocked again. */
+    private void unblock(Lane lane, ArrayDeque<Account> blocked) {
+        for (int i = 0; !blocked.isEmpty() && (i < 2 || lane.proposedBytes == 0); i++) {
+            turns.add(blocked.remove());
+        }
+        lane.blockedCount = blocked.size();
+        lane.blocked = blocked.isEmpty() ? null : blocked;
+    }
+
+    /** From any thread: how long the tenant's oldest append has waited. */
+    long waitedNanos(Payer tenant, long now) {
+        Long since = waitingSince.get(tenant);
+        return since == null ? 0 : now - since;
+    }
+
+    /** From any thread: how many turns come before that of a tenant with nothing waiting. */
+    int tenantsInLine(Lane lane) {
+        return tenantsInLine + lane.blockedCount;
+    }
+
+    long waitingBytes() {
+        return waitingBytes;
+    }
+
+    /** Refuses each append that has waited this long, with the refusal for its tenant and size. */
+    public void refuseOlderThan(long nanos, BiFunction<Payer, Long, Reply.Failure> refusal) {
+        long now = clock.getAsLong();
+        for (Account account : waitingBytes == 0 ? List.<Account>of() : List.copyOf(accounts.values())) {
+            ArrayDeque<Queued> waiting = account.waiting;
+            while (waiting != null && !waiting.isEmpty() && now - waiting.element().since >= nanos) {
+                Queued old = dequeue(account);
+                old.waiter.refuse(refusal.apply(account.tenant, old.bytes));
+            }
         }
     }
 
-    /** Forgets the windows of tenants that are idle. */
+    /** The tenants that each hold an eighth of the backlog, if together they hold three quarters. */
+    Set<Payer> fewWithMostOfBacklog() {
+        List<Account> few = accounts.values().stream().filter(each -> each.waitingBytes > waitingBytes / SHARES)
+                .toList();
+        return few.stream().mapToLong(each -> each.waitingBytes).sum() > waitingBytes * 3 / 4
+                ? few.stream().map(each -> each.tenant).collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    /** Forgets the windows of tenants that are idle, and now and then of all. */
     public void eachSecond() {
-        accounts.values().removeIf(account -> account.proposedBytes == 0 && !account.isWaiting());
+        accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
+        if (commitTime.beginsAge(clock.getAsLong())) {
+            // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one.
+            accounts.values().forEach(each -> each.window = 0);
+        }
+    }
+
+    /** What has committed since the last call. */
+    Served takeServed() {
+        Served served = new Served(servedAppends, servedBytes);
+        servedAppends = 0;
+        servedBytes = 0;
+        return served;
     }
 }

@@ -1,7 +1,7 @@
 package dev.hawser.engine.flow;
 
+import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.TokenBucket;
-import dev.hawser.protocol.ids.Id128;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,9 +9,9 @@ import java.util.Map;
 public final class Quotas {
     private static final long BURST_NANOS = 1_000_000_000;
 
-    private final Map<Id128, TokenBucket> buckets = new HashMap<>();
+    private final Map<Payer, TokenBucket> buckets = new HashMap<>();
 
-    public boolean spend(Id128 tenant, long bytesPerSecond, int bytes, long now) {
+    public boolean spend(Payer tenant, long bytesPerSecond, int bytes, long now) {
         if (bytesPerSecond == 0) {
             return true;
         }

@@ -8,7 +8,6 @@ import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
-import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.LeaderDemand;
@@ -45,7 +44,6 @@ public final class ReplicaHost implements Host, Peers {
 
     public final LeaderDemand leaderDemand;
     public final Succession succession;
-    final ConcurrencyLimit concurrencyLimit;
 
     private final Loop loop;
     private final Flusher flusher;
@@ -62,7 +60,6 @@ public final class ReplicaHost implements Host, Peers {
             Linger linger) {
         this.linger = linger;
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
-        concurrencyLimit = new ConcurrencyLimit(loop.settings, loop.now());
         this.loop = loop;
         this.flusher = flusher;
         this.failureDetector = failureDetector;

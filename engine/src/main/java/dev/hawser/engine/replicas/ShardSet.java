@@ -2,7 +2,6 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
@@ -33,7 +32,6 @@ public final class ShardSet {
     public final Waits waits;
     public final Timers timers;
     public final Repairs repairs;
-    public final ConcurrencyLimit concurrencyLimit;
     public final FairQueue fairQueue;
 
     private final BitSet led = new BitSet();
@@ -51,8 +49,8 @@ public final class ShardSet {
         this.host = host;
         this.repairs = repairs;
         waits = new Waits(loop);
-        concurrencyLimit = host.concurrencyLimit;
-        fairQueue = new FairQueue(loop::now, concurrencyLimit::targetNanos, loop::later);
+        fairQueue = new FairQueue(loop.settings, loop::now,
+                () -> loop.store.backlogBytes() <= loop.settings.queueBytes(), loop::later);
         timers = new Timers(loop, hosted);
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
+import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.flow.Quotas;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
@@ -30,9 +31,29 @@ import org.jspecify.annotations.Nullable;
  * they come only from committed entries, and a version conflict only after a fresh proof.
  */
 public final class Appends implements HostedShard.Listener {
-    /** Bounds what a catch-up message must be able to hold. */
+    /** Bounds what a catch-up message must be able to hold. The queue keeps tenants' appends within it. */
     private static final long WINDOW_BYTES = 6 << 20;
 
+    private final class Turn implements FairQueue.Waiter {
+        private final PendingAppend append;
+
+        Turn(PendingAppend append) {
+            this.append = append;
+        }
+
+        @Override
+        public void proceed(long waitedNanos) {
+            append.deadline += waitedNanos;
+            decide(append);
+        }
+
+        @Override
+        public void refuse(Reply.Failure refusal) {
+            append.answer(refusal);
+        }
+    }
+
+    final FairQueue.Lane lane = new FairQueue.Lane();
     private final HostedShard shard;
     private final ShardSet set;
     private final Loop loop;
@@ -58,7 +79,16 @@ public final class Appends implements HostedShard.Listener {
         return (Appends) shard.listener;
     }
 
+    /** Also for an append that has waited for something else, since many such can wake together. */
     public void submit(PendingAppend append) {
+        if (append.tenant == null) {
+            decide(append);
+        } else {
+            set.fairQueue.submit(append.tenant, lane, append.bytes, new Turn(append));
+        }
+    }
+
+    private void decide(PendingAppend append) {
         if (!append.isStillAllowed()) {
             return;
         }
@@ -184,7 +214,7 @@ public final class Appends implements HostedShard.Listener {
         append.stored = overlap.prefix();
         append.unsequenced = rest;
         append.lookup = AppendLookup.ahead(loop.store, shard, rest);
-        loop.post(() -> set.fairQueue.submit(rest.tenantId(), () -> submit(append)));
+        loop.post(() -> submit(append));
         return null;
     }
 
@@ -228,8 +258,9 @@ public final class Appends implements HostedShard.Listener {
         if (noRoom != null) {
             append.answer(noRoom);
         } else if (proposedBytes + unsequenced.weight() > WINDOW_BYTES) {
-            append.refuse(ErrorCode.OVERLOADED, ReplicaDiagnosis.name(shard.id) + " has too many appends in flight");
-        } else if (!quotas.spend(unsequenced.tenantId(), append.bytesPerSecond, unsequenced.weight(), loop.now())) {
+            append.answer(Reply.Failure.burst(ReplicaDiagnosis.name(shard.id) + " has too many appends in flight"));
+        } else if (append.tenant != null
+                && !quotas.spend(append.tenant, append.bytesPerSecond, unsequenced.weight(), loop.now())) {
             append.refuse(ErrorCode.OVERLOADED,
                     "the tenant is over its quota of " + append.bytesPerSecond + " bytes a second on this shard");
         } else {
@@ -241,7 +272,9 @@ public final class Appends implements HostedShard.Listener {
             proposedBytes += unsequenced.weight();
             proposals.add(append);
             append.proposedAt = loop.now();
-            set.fairQueue.proposed(unsequenced.tenantId(), unsequenced.weight());
+            if (append.tenant != null) {
+                set.fairQueue.proposed(append.tenant, lane, append.bytes);
+            }
         }
     }
 
@@ -262,7 +295,9 @@ public final class Appends implements HostedShard.Listener {
             }
             PendingAppend append = release();
             loop.counters.add(Counters.Kind.APPENDS, 1);
-            set.concurrencyLimit.served(loop.now() - append.arrivedAt);
+            if (append.tenant != null) {
+                set.fairQueue.committed(append.tenant, lane, append.bytes, loop.now() - append.proposedAt);
+            }
             append.answer(appended(append, append.lastVersion, position, append.unsequenced.eventKeys().size()));
         }
     }
@@ -272,7 +307,11 @@ public final class Appends implements HostedShard.Listener {
         onCommit();
         if (shard.isDropped() || !shard.replica.leads() || writtenThisTerm() == null) {
             while (!proposed.isEmpty()) {
-                release().refuse(ErrorCode.OUTCOME_UNKNOWN,
+                PendingAppend append = release();
+                if (append.tenant != null) {
+                    set.fairQueue.abandoned(append.tenant, lane, append.bytes);
+                }
+                append.refuse(ErrorCode.OUTCOME_UNKNOWN,
                         "the leader changed before the append was confirmed; retry it with the same event ids");
             }
         }
@@ -293,7 +332,6 @@ public final class Appends implements HostedShard.Listener {
         PendingAppend append = proposed.removeFirst();
         proposedBytes -= append.unsequenced.weight();
         proposals.remove(append);
-        set.fairQueue.ended(append.unsequenced.tenantId(), append.unsequenced.weight(), loop.now() - append.proposedAt);
         return append;
     }
 

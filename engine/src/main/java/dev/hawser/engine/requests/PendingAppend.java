@@ -1,7 +1,11 @@
 package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.pools.Payer;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.function.Consumer;
@@ -9,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An append on its way through the leader. */
 public final class PendingAppend extends Pending {
+    /** Null for the node's own appends, which do not queue. */
+    final @Nullable Payer tenant;
+    /** What it counts for in the queue. */
+    final long bytes;
     final long expectedVersion;
     /** The tenant's quota on this shard, or 0. */
     final long bytesPerSecond;
-    /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
-    final long deadline;
-    final long arrivedAt;
 
+    /** Until when it may wait for a leader or a proof. Once it has a place in the log, only the log decides. */
+    long deadline;
     /** The events that are not known to be stored: at first all of them, and then those after {@link #stored}. */
     UnsequencedAppend unsequenced;
     @Nullable
@@ -31,15 +38,27 @@ public final class PendingAppend extends Pending {
     @Nullable
     Position position;
 
-    public PendingAppend(Loop loop, @Nullable String key, long checkedAtVersion, Consumer<Reply> reply,
-            UnsequencedAppend unsequenced,
-            long expectedVersion, long bytesPerSecond) {
-        super(loop.directory, key, checkedAtVersion, reply);
+    /** One of the node's own. */
+    public PendingAppend(Loop loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
+        super(loop.directory, null, 0, reply);
         this.unsequenced = unsequenced;
-        this.expectedVersion = expectedVersion;
-        this.bytesPerSecond = bytesPerSecond;
-        arrivedAt = loop.platform.nanos();
-        deadline = arrivedAt + loop.timeouts.request();
+        tenant = null;
+        bytes = 0;
+        expectedVersion = Request.Append.ANY_VERSION;
+        bytesPerSecond = 0;
+        deadline = loop.platform.nanos() + loop.timeouts.request();
+    }
+
+    PendingAppend(Loop loop, Request.Append request, Tenant owner, long bytes, long checkedAtVersion,
+            Consumer<Reply> reply) {
+        super(loop.directory, request.key(), checkedAtVersion, reply);
+        unsequenced = new UnsequencedAppend(owner.id(), owner.name(), request.stream(),
+                Id128.random(loop.platform.random()), request.events());
+        tenant = Payer.tenant(owner.name());
+        this.bytes = bytes;
+        expectedVersion = request.expectedVersion();
+        bytesPerSecond = Math.ceilDiv(owner.bytesPerSecond(), owner.shards().width());
+        deadline = loop.platform.nanos() + loop.timeouts.request();
     }
 
     /** The version at which the stream must be for {@link #unsequenced} to be written. */

@@ -1,22 +1,20 @@
 package dev.hawser.engine.requests;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.pools.Footprint;
+import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
-import dev.hawser.engine.flow.ConcurrencyLimit;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Token;
-import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,8 +28,8 @@ public final class RequestHandler {
     /** The same whether or not the tenant exists. */
     private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,
             "the credential does not allow this on that tenant, or there is no such tenant");
-    private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
-            "this node has too much in flight; slow down and retry");
+    private static final Reply.Failure TOO_MANY_DOUBTS = Reply.Failure
+            .burst("too many requests wait for this node to look up their credential or tenant");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
     private static final int MAX_DOUBTS = 1024;
@@ -41,10 +39,10 @@ public final class RequestHandler {
     private final Directory directory;
     private final DirectoryFreshness freshness;
     private final Reads reads;
-    private final Admission appending;
+    private final Admission admission;
     private final AtomicInteger doubts = new AtomicInteger();
-    /** Whether the disk has lately finished nothing, which overload alone does not cause. */
-    private volatile boolean diskStill;
+    /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
+    private volatile boolean diskStuck;
 
     public RequestHandler(Loop loop, ShardSet shards, DirectoryFreshness freshness) {
         this.loop = loop;
@@ -52,12 +50,16 @@ public final class RequestHandler {
         directory = loop.directory;
         this.freshness = freshness;
         reads = new Reads(shards);
-        appending = new Admission(shards.concurrencyLimit.limit(loop.now(), 0), ConcurrencyLimit.ASSURED_BYTES);
+        admission = new Admission(shards.fairQueue, loop.now());
     }
 
     public void tick(boolean diskStill) {
-        this.diskStill = diskStill;
-        appending.limitTo(shards.concurrencyLimit.limit(loop.now(), appending.used()));
+        diskStuck = diskStill && loop.store.backlogBytes() > loop.settings.queueBytes();
+        if (diskStuck) {
+            // This node is about to lose its shards, or has.
+            shards.fairQueue.refuseOlderThan(0, (_, _) -> DISK_STUCK);
+        }
+        admission.tick(loop.now());
         freshness.review();
     }
 
@@ -172,7 +174,7 @@ public final class RequestHandler {
                     : refusal);
         } else if (doubts.incrementAndGet() > MAX_DOUBTS) {
             doubts.decrementAndGet();
-            reply.accept(OVERLOADED);
+            reply.accept(TOO_MANY_DOUBTS);
         } else {
             Runnable again = () -> {
                 doubts.decrementAndGet();
@@ -186,7 +188,7 @@ public final class RequestHandler {
     private @Nullable Reply enter(Request request, Reservation reservation, @Nullable Tenant tenant, long version,
             Consumer<Reply> reply) {
         return switch (request) {
-            case Request.Append append -> append(append, Objects.requireNonNull(tenant), version, reply);
+            case Request.Append append -> append(append, Objects.requireNonNull(tenant), reservation, version, reply);
             case Request.Read read -> read(read, Objects.requireNonNull(tenant),
                     new PendingRead(directory, read.key(), version, reservation, reply));
             case Request.Feed feed ->
@@ -197,7 +199,8 @@ public final class RequestHandler {
         };
     }
 
-    private @Nullable Reply append(Request.Append append, Tenant tenant, long version, Consumer<Reply> reply) {
+    private @Nullable Reply append(Request.Append append, Tenant tenant, Reservation reservation, long version,
+            Consumer<Reply> reply) {
         Reply.Failure problem = Limits.check(append);
         if (problem != null) {
             return problem;
@@ -215,33 +218,23 @@ public final class RequestHandler {
             loop.post(() -> reply.accept(shard.refusal()));
             return null;
         }
-        boolean full = loop.store.backlogBytes() > loop.settings.queueBytes();
-        if (full && diskStill) {
-            // Not "overloaded", which clients do not retry: this node is about to lose its shards, or has.
+        if (diskStuck) {
             return DISK_STUCK;
         }
-        long bytes = 0;
-        for (Event event : append.events()) {
-            bytes += 256 + event.size();
+        long bytes = Footprint.of(append);
+        Reply.Failure refusal = admission.admit(Payer.tenant(tenant.name()), Appends.of(shard).lane, reservation, bytes,
+                loop.platform.nanos());
+        if (refusal != null) {
+            return refusal;
         }
-        long cost = bytes;
-        if (full || !appending.enter(tenant.id(), cost)) {
-            return OVERLOADED;
-        }
-        UnsequencedAppend unsequenced = new UnsequencedAppend(tenant.id(), tenant.name(), append.stream(),
-                Id128.random(loop.platform.random()),
-                append.events());
-        PendingAppend pending = new PendingAppend(loop, append.key(), version, answer -> {
-            appending.leave(tenant.id(), cost);
-            reply.accept(answer);
-        }, unsequenced, append.expectedVersion(), Math.ceilDiv(tenant.bytesPerSecond(), tenant.shards().width()));
+        PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, version, reply);
         try {
-            pending.lookup = AppendLookup.ahead(loop.store, shard, unsequenced);
+            pending.lookup = AppendLookup.ahead(loop.store, shard, pending.unsequenced);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return null;
         }
-        loop.post(() -> shards.fairQueue.submit(unsequenced.tenantId(), () -> Appends.of(shard).submit(pending)));
+        loop.post(() -> Appends.of(shard).submit(pending));
         return null;
     }
 

@@ -23,7 +23,7 @@ final class Forwarder {
     CompletableFuture<Reply> send(Request request) {
         CompletableFuture<Reply> result = new CompletableFuture<>();
         local.accept(request, reply -> {
-            if (reply instanceof Reply.Failure here && anotherMayServe(request, here.code())) {
+            if (reply instanceof Reply.Failure here && (here.isBurst() || anotherMayServe(request, here.code()))) {
                 forwarded.increment();
                 remote.accept(request, there -> result.complete(settle(here, there)));
             } else {

@@ -12,6 +12,8 @@ import dev.hawser.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
@@ -27,6 +29,7 @@ public final class World {
     public final History history;
 
     private final @Nullable Consumer<String> tracer;
+    private final Map<Boot, Pools> pools = new WeakHashMap<>();
     private final List<Machine> machines = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private final long[] landmarks = new long[Landmark.values().length];
@@ -97,9 +100,11 @@ public final class World {
         Call call = new Call(this, boot, request);
         trace(() -> "client: " + call);
         tell(watcher -> watcher.asked(call));
-        Reservation reservation = Pools.forMemory(0).open(Payer.OPERATORS);
+        Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
+                .open(request instanceof Request.Append append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
         boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
+            reservation.close();
             call.answer(reply);
             tell(watcher -> watcher.answered(call, reply));
             scheduler.after(shape.linkNanos(), () -> then.accept(reply));
