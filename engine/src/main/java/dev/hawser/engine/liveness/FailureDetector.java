@@ -283,6 +283,11 @@ public final class FailureDetector {
         return heartbeat == null ? Double.NaN : heartbeat.condition().room();
     }
 
+    /** Corrects this node's average room for a change of load that it has yet to show. */
+    public void expectRoom(double change) {
+        selfCheck.expectRoom(change);
+    }
+
     public boolean diskFull(int node) {
         Heartbeat heartbeat = of(node);
         return heartbeat != null && heartbeat.condition().diskFull();

@@ -13,12 +13,15 @@ import java.util.stream.LongStream;
  * share counts against none. journal/node-health.md has the measurements.
  */
 public final class SelfCheck {
-    /** The time over which a node's room is averaged, and so in which a change of load shows in it. */
-    public static final long ROOM_MEMORY_NANOS = 2_000_000_000;
+    /**
+     * The time over which a node's room is averaged, and so in which a change of load shows in it. On a shared host the
+     * average over 2 s wanders by more than hand-overs can mend.
+     */
+    public static final long ROOM_MEMORY_NANOS = 8_000_000_000L;
     /** With less room than this, appends begin to queue for the cores. */
     public static final double TIGHT_ROOM = 0.25;
-    /** How far a node's room must be below its peers' mean for it to be busy. Readings wander by half of this. */
-    private static final double BUSY_MARGIN = 0.1;
+    /** How far a node's room must be below its peers' mean for it to be busy. */
+    public static final double BUSY_MARGIN = 0.12;
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
     private static final int DISK_DISCOUNT = 10;
@@ -40,7 +43,7 @@ public final class SelfCheck {
     private long syncDelay;
     private long diskStill;
     private double room;
-    private NodeHealth logged = NodeHealth.STARTING;
+    private NodeHealth previous = NodeHealth.STARTING;
 
     SelfCheck(Loop loop) {
         this.loop = loop;
@@ -86,7 +89,7 @@ public final class SelfCheck {
         }
         Condition own = new Condition(health, disk == Store.Health.FULL, vitals.diskStill() > timeouts.queueing(),
                 congested, delay, lateness, room);
-        logChange(own);
+        noteChange(own);
         return own;
     }
 
@@ -95,8 +98,9 @@ public final class SelfCheck {
         long elapsed = now - checkedAt;
         checkedAt = now;
         MachineLoad load = loop.platform.machineLoad();
+        // The cores are idle while the process is paused, which says nothing of its room.
         room += (load.idle() - load.stolen() - room)
-                * Math.min(1, (elapsed + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
+                * Math.min(1, (Math.max(0, elapsed - paused) + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
         // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
         boolean shared = vitals.diskStill() < timeouts.sharedStall()
                 && 2 * peers.stream().filter(Condition::diskWaiting).count() >= Math.max(1, peers.size());
@@ -106,6 +110,10 @@ public final class SelfCheck {
             roundTrip = usualRoundTrip.getAsLong();
             syncDelay = syncs.add(vitals.syncWait()) / DISK_DISCOUNT;
         }
+    }
+
+    void expectRoom(double change) {
+        room = Math.clamp(room + change, -1, 1);
     }
 
     /** The worst reason to give shards away, or {@link NodeHealth#WELL}. */
@@ -125,7 +133,9 @@ public final class SelfCheck {
                     : delay == syncDelay ? NodeHealth.SLOW_DISK : NodeHealth.PAUSES;
         }
         double usualRoom = peers.stream().mapToDouble(Condition::room).average().orElse(Double.NaN);
-        return room < TIGHT_ROOM && room < usualRoom - BUSY_MARGIN ? NodeHealth.BUSY : NodeHealth.WELL;
+        // It stays busy until it has made up half of the margin.
+        double margin = previous == NodeHealth.BUSY ? BUSY_MARGIN / 2 : BUSY_MARGIN;
+        return room < TIGHT_ROOM && room < usualRoom - margin ? NodeHealth.BUSY : NodeHealth.WELL;
     }
 
     /** As a node is that compiles its code and catches up at once. The work of leading would swamp it. */
@@ -138,12 +148,12 @@ public final class SelfCheck {
         return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
     }
 
-    private void logChange(Condition own) {
+    private void noteChange(Condition own) {
         NodeHealth health = own.health();
-        if (health.standing() != logged.standing()) {
-            logged = health;
+        if (health.standing() != previous.standing()) {
             loop.platform.log("health: " + health.describe() + " (room " + Math.round(100 * own.room()) + "%, delay "
                     + own.delay() / 1_000_000 + " ms)");
         }
+        previous = health;
     }
 }

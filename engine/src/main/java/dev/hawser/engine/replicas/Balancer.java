@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Balancer {
     /** A node with this much room takes its own shards back, however much their stand-ins have. */
     private static final double AMPLE_ROOM = SelfCheck.TIGHT_ROOM + 0.1;
-    /** A shard returns to a home with this much less room, and leaves only for this much more: noise moves none. */
-    private static final double SLACK = 0.04;
-    /** Fewer appends a second than this are not worth a hand-over. */
-    private static final double TRICKLE = 1;
+    /** A shard returns to a home that will have this much less room than its stand-in, so that equals agree. */
+    private static final double SLACK = 0.02;
     private static final long GAP_NANOS = 3_000_000;
     /** Handing everything over at once ends no sooner, and has a higher peak: journal/few-leaders.md. */
     private static final long URGENT_GAP_NANOS = GAP_NANOS / 8;
@@ -54,6 +52,7 @@ public final class Balancer {
     private final RoomForecast rooms;
     private final ArrayDeque<Transfer> planned = new ArrayDeque<>();
     private long planAt;
+    private long balanceAt;
     private long plannedForChanges;
     private long nextTransferAt;
     private long servedAt;
@@ -66,6 +65,7 @@ public final class Balancer {
         order = new LeaderOrder(view);
         rooms = new RoomForecast(loop, view, hosted);
         planAt = loop.now();
+        balanceAt = planAt;
         nextTransferAt = planAt;
         servedAt = planAt;
     }
@@ -78,6 +78,7 @@ public final class Balancer {
     public boolean tick() {
         long now = loop.now();
         NodeHealth own = view.health(loop.self());
+        rooms.leads(shards.led());
         servedAt = own.standing() == Standing.CANNOT_SERVE ? servedAt : now;
         if (view.changes() != plannedForChanges || (planned.isEmpty() && now - planAt >= 0)) {
             plannedForChanges = view.changes();
@@ -98,19 +99,24 @@ public final class Balancer {
         // The heaviest go first, so that the fewest move.
         List<HostedShard> led = shards.led().stream().mapToObj(bit -> shards.get(Shards.ofOrdinal(bit)))
                 .filter(Objects::nonNull).sorted(Comparator.comparingDouble(shard -> -rooms.rate(shard.id))).toList();
-        rooms.renew(led);
+        rooms.newPlan();
+        boolean balancing = loop.now() - balanceAt >= 0;
+        if (balancing) {
+            // Nodes that went by the same news at the same moment would all give to one peer.
+            balanceAt = loop.now() + loop.timeouts.news() + loop.platform.random().nextLong(loop.timeouts.failure());
+        }
         for (HostedShard shard : led) {
             HandOver handOver = HandOver.of(shard.replica);
-            Transfer transfer = handOver == null ? null : choose(shard, handOver, own);
+            Transfer transfer = handOver == null ? null : choose(shard, handOver, own, balancing);
             if (transfer != null) {
                 planned.add(transfer);
-                rooms.expect(shard.id, transfer.to);
+                rooms.plan(shard.id, transfer.to);
             }
         }
         planAt = loop.now() + (own.isAtLeast(Grade.MAY_LEAD) ? led.size() * PLAN_NANOS_PER_SHARD : 0);
     }
 
-    private @Nullable Transfer choose(HostedShard shard, HandOver handOver, NodeHealth own) {
+    private @Nullable Transfer choose(HostedShard shard, HandOver handOver, NodeHealth own, boolean balancing) {
         List<Integer> members = order.usual(shard.replica);
         boolean movingOut = !members.contains(loop.self());
         if (movingOut || isUnfit(shard, own)) {
@@ -118,6 +124,9 @@ public final class Balancer {
                     .filter(node -> (movingOut || view.health(node).outranks(own)) && handOver.isOpenTo(node, true))
                     .findFirst().map(node -> new Transfer(shard, node, movingOut ? Motive.MOVING_OUT : Motive.UNFIT))
                     .orElse(null);
+        }
+        if (!balancing) {
+            return null;
         }
         int home = members.getFirst();
         if (home != loop.self() && view.health(home) == NodeHealth.WELL && canCarry(home, shard.id)
@@ -145,15 +154,22 @@ public final class Balancer {
 
     private @Nullable Transfer relief(HostedShard shard, HandOver handOver, List<Integer> members) {
         double mine = rooms.of(loop.self());
-        if (mine >= SelfCheck.TIGHT_ROOM || rooms.rate(shard.id) < TRICKLE) {
+        double usual = members.stream().filter(node -> node != loop.self() && view.healthy(node)).mapToDouble(rooms::of)
+                .average().orElse(mine);
+        // The verdict outlasts its cause, so it is no reason by itself.
+        if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN) || !rooms.isWorthMoving(shard.id)) {
             return null;
         }
-        double needed = mine + 2 * rooms.cost(shard.id) + SLACK;
+        double needed = Math.max(usual, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2);
         return members.stream()
-                .filter(node -> (view.health(node) == NodeHealth.WELL || view.health(node) == NodeHealth.BUSY)
-                        && rooms.of(node) >= needed && handOver.isOpenTo(node, false))
+                .filter(node -> takesLoad(node) && rooms.of(node) >= needed && handOver.isOpenTo(node, false))
                 .max(Comparator.comparingDouble(rooms::of)).map(node -> new Transfer(shard, node, Motive.RELIEF))
                 .orElse(null);
+    }
+
+    /** A node may be held to be busy long after it has found room. */
+    private boolean takesLoad(int node) {
+        return view.health(node) == NodeHealth.WELL || view.health(node) == NodeHealth.BUSY;
     }
 
     private boolean start(Transfer transfer, NodeHealth own) {

@@ -1,55 +1,67 @@
 package dev.hawser.engine.replicas;
 
 import dev.hawser.engine.liveness.FailureDetector;
-import dev.hawser.engine.liveness.SelfCheck;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.Shards;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * The room that nodes will have once this one's recent hand-overs show in their averages. Without it a node would go on
- * shedding for as long as an average lags, and the shards would then come back.
+ * What leading a shard does to a node's room. A node's average would take many seconds to show a hand-over, and all
+ * that time it would be given more, or shed more. So each node corrects its own by this estimate at once.
  */
 final class RoomForecast {
     /** Leading an append costs a box about 250 µs. The bound keeps others' use of the machine out of the estimate. */
     private static final double MOST_SECONDS_PER_ENTRY = 500e-6;
-    /** A peer with room is probably being handed shards by others as well. */
-    private static final int GIVERS = 3;
-    private static final double NEGLIGIBLE = 1e-4;
+    /** A peer with room may be handed shards by another node in the same moment. */
+    private static final int GIVERS = 2;
+    /** Fewer appends a second than this are not worth a hand-over. */
+    private static final double TRICKLE = 1;
 
     private final Loop loop;
     private final FailureDetector view;
     private final ShardRates rates;
-    /** What is still to show, by node. It fades as the average catches up. */
-    private final Map<Integer, Double> changes = new HashMap<>();
-    private long renewedAt;
+    /** What the plan that is being made would change, by node. */
+    private final Map<Integer, Double> planned = new HashMap<>();
+    private BitSet led = new BitSet();
     private double costPerRate;
+    private double leastWorthMoving;
 
     RoomForecast(Loop loop, FailureDetector view, ShardTable hosted) {
         this.loop = loop;
         this.view = view;
-        renewedAt = loop.now();
-        rates = new ShardRates(hosted, renewedAt);
-    }
-
-    void eachSecond() {
-        rates.sample(loop.now());
+        rates = new ShardRates(hosted, loop.now());
     }
 
     /** Leading an entry costs about as much again as storing it, so the node's busy time is divided by both. */
-    void renew(List<HostedShard> led) {
-        double fade = Math.exp((double) (renewedAt - loop.now()) / SelfCheck.ROOM_MEMORY_NANOS);
-        renewedAt = loop.now();
-        changes.replaceAll((_, change) -> change * fade);
-        changes.values().removeIf(change -> Math.abs(change) < NEGLIGIBLE);
-        double work = 1 + rates.total() + led.stream().mapToDouble(shard -> rates.of(shard.id)).sum();
-        costPerRate = Math.min((1 - Math.max(0, view.room(loop.self()))) / work,
+    void eachSecond() {
+        rates.sample(loop.now());
+        double leading = rateOf(led);
+        leastWorthMoving = Math.max(TRICKLE, leading / Math.max(1, led.cardinality()) / 2);
+        costPerRate = Math.min((1 - Math.max(0, view.room(loop.self()))) / (1 + rates.total() + leading),
                 MOST_SECONDS_PER_ENTRY / loop.platform.machineLoad().cores());
+    }
+
+    /** Takes the shards that this node leads, by ordinal. */
+    void leads(BitSet now) {
+        if (!now.equals(led)) {
+            view.expectRoom(costPerRate * (rateOf(led) - rateOf(now)));
+            led = now;
+        }
+    }
+
+    private double rateOf(BitSet ordinals) {
+        return ordinals.stream().mapToDouble(bit -> rates.of(Shards.ofOrdinal(bit))).sum();
     }
 
     double rate(int shard) {
         return rates.of(shard);
+    }
+
+    /** A shard that is light beside the others that this node leads would relieve it of nothing. */
+    boolean isWorthMoving(int shard) {
+        return rates.of(shard) >= leastWorthMoving;
     }
 
     /** The share of a node's time that leading the shard takes. */
@@ -57,13 +69,17 @@ final class RoomForecast {
         return costPerRate * rates.of(shard);
     }
 
-    /** NaN if the node does not say. */
+    /** Once the plan is carried out. NaN if the node does not say. */
     double of(int node) {
-        return view.room(node) + changes.getOrDefault(node, 0.0);
+        return view.room(node) + planned.getOrDefault(node, 0.0);
     }
 
-    void expect(int shard, int successor) {
-        changes.merge(loop.self(), cost(shard), Double::sum);
-        changes.merge(successor, -GIVERS * cost(shard), Double::sum);
+    void newPlan() {
+        planned.clear();
+    }
+
+    void plan(int shard, int successor) {
+        planned.merge(loop.self(), cost(shard), Double::sum);
+        planned.merge(successor, -GIVERS * cost(shard), Double::sum);
     }
 }

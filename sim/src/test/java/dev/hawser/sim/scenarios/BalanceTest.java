@@ -94,13 +94,13 @@ class BalanceTest {
             assertEquals(0, boxes.movesIn(5));
 
             boxes.idle.put(s.a, 0.1);
-            boxes.load(6);
+            boxes.load(25);
             assertEquals(0, boxes.led(s.a));
             assertEquals(atHome.getFirst() + atHome.getLast(), boxes.led(s.e));
             assertEquals(0, boxes.movesIn(20));
 
             boxes.idle.put(s.a, 0.6);
-            boxes.load(8);
+            boxes.load(30);
             assertEquals(atHome, s.nodes.stream().map(boxes::led).toList());
         });
     }
@@ -109,10 +109,24 @@ class BalanceTest {
     void aNodeShedsOnlyWhatItMustAndThenStaysPut() {
         play(boxes -> {
             Stage s = boxes.s;
-            boxes.idle.put(s.a, 0.32);
-            boxes.load(15);
-            assertTrue(boxes.led(s.a) == 1 || boxes.led(s.a) == 2, boxes.led(s.a) + " shards");
+            // With two shards it has 23% room, and with one 27%.
+            boxes.idle.put(s.a, 0.31);
+            boxes.load(30);
+            assertEquals(1, boxes.led(s.a));
             assertEquals(0, boxes.movesIn(40));
+        });
+    }
+
+    @Test
+    void roomThatWandersAsOnASharedHostMovesFewShards() {
+        play(boxes -> {
+            Stage s = boxes.s;
+            long moves = 0;
+            for (int i = 0; i < 40; i++) {
+                s.nodes.forEach(node -> boxes.idle.put(node, 0.32 + s.world.dice.nextDouble(-0.18, 0.18)));
+                moves += boxes.movesIn(3);
+            }
+            assertTrue(moves <= SHARDS, moves + " hand-overs");
         });
     }
 
@@ -137,11 +151,11 @@ class BalanceTest {
             assertEquals(0, boxes.led(s.a));
 
             boxes.idle.put(s.a, 0.41);
-            boxes.load(15);
+            boxes.load(30);
             assertTrue(boxes.led(s.a) > 0 && boxes.led(s.a) < atHome, boxes.led(s.a) + " shards");
 
             boxes.idle.put(s.a, 0.6);
-            boxes.load(10);
+            boxes.load(20);
             assertEquals(atHome, boxes.led(s.a));
         });
     }
