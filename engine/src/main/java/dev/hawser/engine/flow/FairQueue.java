@@ -216,10 +216,11 @@ public final class FairQueue {
         servedAppends++;
         long target = commitTime.target(tookNanos);
         Account account = Objects.requireNonNull(accounts.get(tenant));
-        // Over one window of commits, this scales the window by about the target over the time that they took.
+        // Over one window of commits, this scales the window by about the target over the time that they took. That news is
+        // a commit old, so growing at the full rate would overshoot.
         if (account.waiting != null && (tookNanos > target || account.waitingBytes > 0)) {
-            account.window = Math.clamp(account.window + bytes * (target - tookNanos) / Math.max(target, tookNanos), 0,
-                    windowBytes / 3);
+            long change = bytes * (target - tookNanos) / (tookNanos > target ? tookNanos : 2 * target);
+            account.window = Math.clamp(account.window + change, 0, windowBytes / 3);
         }
         release(account, lane, bytes);
     }
