@@ -41,23 +41,24 @@ final class Checkpoints {
         this.replica = replica;
     }
 
-    void gather(Position position, Consumer<@Nullable Checkpoint> then) {
-        begin(position, _ -> false, then);
+    void gather(Position position, int generation, Consumer<@Nullable Checkpoint> then) {
+        begin(position, generation, _ -> false, then);
     }
 
     /** Also waits for every healthy member's seal, until the result is run. */
     Runnable gatherFromAll(Position position, Consumer<@Nullable Checkpoint> then) {
         Host host = replica.host;
-        Gathering gathering = begin(position, node -> node == host.self() || host.peers().healthy(node), then);
+        Gathering gathering = begin(position, replica.log.committedConfiguration().generation(),
+                node -> node == host.self() || host.peers().healthy(node), then);
         return () -> {
             gathering.awaited.clear();
             finishIfSigned(gathering);
         };
     }
 
-    private Gathering begin(Position position, Predicate<Integer> awaited, Consumer<@Nullable Checkpoint> then) {
-        CheckpointBody body = new CheckpointBody(replica.shard, position,
-                replica.log.committedConfiguration().generation());
+    private Gathering begin(Position position, int generation, Predicate<Integer> awaited,
+            Consumer<@Nullable Checkpoint> then) {
+        CheckpointBody body = new CheckpointBody(replica.shard, position, generation);
         Gathering gathering = new Gathering(body, replica.host.now(), new TreeMap<>(),
                 voters(body).stream().filter(awaited).collect(Collectors.toCollection(TreeSet::new)), then);
         gatherings.add(gathering);

@@ -212,13 +212,13 @@ final class Follower implements Role {
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
                     && mine.term() == replica.term() && batch.seal().node() == from.node()) {
                 SignedHead signedHead = log.tip();
-                if (signedHead != null && signedHead.seal().signer().rank() < from.keyRank()
-                        && log.canCutAfter(before)) {
+                if (signedHead != null && signedHead.seal().signer().rank() < from.keyRank()) {
                     // A retired key's holder may have fed this replica before it knew. The leader's newer key is not
-                    // to blame, and overrules that once the directory shows the retirement.
+                    // to blame, and overrules an uncommitted tail once the directory shows the retirement.
                     return host.membership().keyFloor(from.node()) > signedHead.seal().signer().rank()
-                            ? null
-                            : Rejection.CONFLICT;
+                            && log.canCutAfter(before)
+                                    ? null
+                                    : Rejection.CONFLICT;
                 }
                 replica.distrust(batch.seal());
                 if (replica.distrusts(from.node(), from.keyRank())) {
@@ -244,9 +244,17 @@ final class Follower implements Role {
         // A leader that gets no answer gives up its term, so a replica that must wait for room still acks.
         if (agreed() < sent && host.tails().hasRoom(replica, replica.leader())) {
             askResend(agreed());
+        } else if (log.lastIndex() > Math.max(sent, log.committedIndex()) && endsInARetiredKey()) {
+            // The leader may never have made these entries, and would not send its own until its log was as long.
+            askResend(log.committedIndex());
         } else {
             replica.ackSoon();
         }
+    }
+
+    private boolean endsInARetiredKey() {
+        SignedHead tip = log.tip();
+        return tip != null && host.membership().isRetired(tip.seal().node(), tip.seal().signer().rank());
     }
 
     private long agreed() {

@@ -395,7 +395,12 @@ public final class Replica {
 
     /** Gathers a checkpoint on a position that is committed here. The result is null if no majority signed in time. */
     public void checkpoint(Position position, Consumer<@Nullable Checkpoint> then) {
-        checkpoints().gather(position, then);
+        checkpoints().gather(position, log.committedConfiguration().generation(), then);
+    }
+
+    /** The same for any position, from the members that the directory names, for a replica that doubts its own log. */
+    public void askMajority(Position position, Consumer<@Nullable Checkpoint> then) {
+        checkpoints().gather(position, host.membership().settledGeneration(shard), then);
     }
 
     /** The same, but with the seal of every healthy member. Running the result makes a majority enough. */

@@ -2,6 +2,8 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.HardState;
@@ -51,9 +53,23 @@ final class Voter {
 
     /** An unrecovered winner names the directory version that all must reach, so it must not know less than a voter. */
     private static boolean deserves(Replica replica, Message.VoteRequest voteRequest) {
-        return voteRequest.ballot().last().isAtLeast(replica.log.last())
+        return isUpToDate(voteRequest, replica.log)
                 && (!voteRequest.ballot().preVote()
                         || voteRequest.directoryVersion() >= replica.host.membership().version());
+    }
+
+    /**
+     * A leader never goes back to an older key, so within a term a later key means a later entry. Length alone would let
+     * a retired key make a member that had not heard of it look the most up to date.
+     */
+    private static boolean isUpToDate(Message.VoteRequest voteRequest, RaftLog log) {
+        Position last = voteRequest.ballot().last();
+        SignedHead theirs = voteRequest.tip();
+        SignedHead mine = log.tip();
+        int byKey = theirs == null || mine == null || last.term() != log.lastTerm()
+                ? 0
+                : Long.compare(theirs.seal().signer().rank(), mine.seal().signer().rank());
+        return byKey == 0 ? last.isAtLeast(log.last()) : byKey > 0;
     }
 
     static void sign(Replica replica, Ballot ballot, Incarnation incarnation, Consumer<Vote> then) {

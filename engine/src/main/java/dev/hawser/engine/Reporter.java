@@ -10,7 +10,6 @@ import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -43,7 +42,7 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
         return new ReplicaReport(shard.id, replica.isLed() ? replica.leader() : 0, replica.term(),
                 replica.incarnation().recoveryStatus(), writable, log.committedConfiguration(), log.committed(),
                 log.last().index(), shard.committed() - shard.firstCommit,
-                ReplicaDiagnosis.of(replica, failureDetector));
+                shard.trouble());
     }
 
     private boolean isRecoveredOrJoining(HostedShard shard) {

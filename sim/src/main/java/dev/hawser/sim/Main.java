@@ -43,6 +43,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--clients", description = "Run real clients in every seed, and not only in each tenth.")
     private boolean clients;
 
+    @Option(names = "--thief", description = "Forge commits with retired keys in every seed, and not only in each tenth.")
+    private boolean thief;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -82,6 +85,9 @@ public final class Main implements Callable<Integer> {
     }
 
     private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
+        if (thief) {
+            return Simulation.runWithAThief(seed, tracer);
+        }
         if (!hostile) {
             return clients ? Simulation.runWithClients(seed, tracer) : Simulation.run(seed, tracer);
         }

@@ -13,6 +13,7 @@ import dev.hawser.sim.faults.Nemesis;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
 import dev.hawser.sim.hostile.Liar;
+import dev.hawser.sim.hostile.Thief;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -55,12 +56,20 @@ public final class Simulation {
     static final int CLIENT_SHARE = 10;
     /** One in so many of those has a {@link Takeover}. */
     private static final int TAKEOVER_SHARE = 7;
+    /** Of each ten seeds, this one has a {@link Thief}. */
+    private static final int THIEFS_SEED = 9;
+    /** None of these loses a disk or ends a partition: the thief's victim is the member that cannot be counted on. */
+    private static final List<Fault> WITH_A_THIEF = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.LAG,
+            Fault.LINK_RESET, Fault.MESSAGE_LOSS, Fault.DIRECTORY_DELAY, Fault.ADD_TENANT);
 
     private Simulation() {}
 
     public static Result run(long seed, @Nullable Consumer<String> tracer) {
         if (seed % CLIENT_SHARE == 0) {
             return runWithClients(seed, tracer);
+        }
+        if (seed % CLIENT_SHARE == THIEFS_SEED) {
+            return runWithAThief(seed, tracer);
         }
         Dice dice = new Dice(seed);
         World world = new World(dice, Shape.draw(dice), tracer);
@@ -109,6 +118,21 @@ public final class Simulation {
                 workload.stop();
             });
             workload.requireService();
+        });
+    }
+
+    /** The same, with retired keys in the hands of someone who forges commits. */
+    public static Result runWithAThief(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        int replicas = dice.among(3, 5, 5, 5);
+        World world = new World(dice, Shape.plain(replicas + dice.among(0, 0, 1, 2), replicas, dice.among(1, 2, 5)),
+                tracer);
+        List<Fault> faults = dice.shuffled(WITH_A_THIEF).subList(0, dice.among(1, 2, 4));
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Thief thief = new Thief(world, operator);
+            world.scheduler.after(SECOND, thief::start);
+            play(world, operator, faults, 8 * SECOND, thief::stop);
         });
     }
 

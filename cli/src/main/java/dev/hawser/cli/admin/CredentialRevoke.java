@@ -7,6 +7,7 @@ import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Settings;
 import java.time.Duration;

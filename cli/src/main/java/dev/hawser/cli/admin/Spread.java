@@ -2,7 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.Answers;
 import dev.hawser.admin.DirectoryMark;
-import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
 import java.util.Map;
@@ -26,8 +26,8 @@ final class Spread {
     Spread(Admin admin, Topology topology, long index, Set<Integer> cutOff) {
         this.admin = admin;
         this.index = index;
-        unheard = topology.members().stream().map(NodeEntry::id).filter(node -> !cutOff.contains(node))
-                .collect(Collectors.toCollection(TreeSet::new));
+        unheard = new TreeSet<>(StaleMajorities.audience(topology));
+        unheard.removeAll(cutOff);
     }
 
     /** Starts a wait for something that expires by itself. */

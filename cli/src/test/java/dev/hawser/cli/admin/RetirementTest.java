@@ -66,6 +66,18 @@ class RetirementTest {
 
     @Test
     @ExtendWith(ShortWaits.class)
+    void aRotationWaitsForASilentMemberOnceEarlierKeysMakeAMajorityWithIt() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            cluster.stop(5);
+            cluster.ok("keys rotate --node 1");
+            cluster.refused("keys rotate --node 2", "because node 5 did not confirm");
+            cluster.start(5);
+            cluster.ok("keys rotate --node 2");
+        }
+    }
+
+    @Test
+    @ExtendWith(ShortWaits.class)
     void aCredentialsRevocationNamesEveryNodeThatMayHonourIt() throws Exception {
         try (var cluster = new OperatedCluster(dir, 5, 2, Map.of())) {
             String key = cluster.ok("tenant create acme --json").json().get("key").asText();

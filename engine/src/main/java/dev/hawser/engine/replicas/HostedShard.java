@@ -47,6 +47,7 @@ public final class HostedShard implements Observer {
     /** The commit at which this replica started. */
     public final long firstCommit;
     public final Currency currency = new Currency();
+    final LogAudit audit;
     private final ShardSet set;
     private final Loop loop;
     /** Null while there are none, which spares most commits a cache miss. */
@@ -67,6 +68,7 @@ public final class HostedShard implements Observer {
         this.set = set;
         loop = set.loop;
         replica = new Replica(id, set.host, this, saved, incarnationId);
+        audit = new LogAudit(this, set);
         listener = listeners.apply(this);
         committed = saved.committed().index();
         firstCommit = committed;
@@ -149,7 +151,7 @@ public final class HostedShard implements Observer {
     @Override
     public void changed() {
         if (!dropped) {
-            answering = replica.answers();
+            answering = mayAnswer();
             ledBy = otherLeader();
             if (leading != replica.leads()) {
                 leading = replica.leads();
@@ -163,13 +165,23 @@ public final class HostedShard implements Observer {
         }
     }
 
+    private boolean mayAnswer() {
+        return replica.answers() && !audit.isOpen();
+    }
+
+    /** Runs a request that needs this replica to answer: at once, unless a {@link LogAudit} is about to end. */
+    public void afterAudit(Runnable request) {
+        audit.afterwards(request);
+    }
+
     private int otherLeader() {
         return replica.isLed() && !replica.leads() ? replica.leader() : 0;
     }
 
     boolean tick() {
         removeCommitWaits(each -> each.pause.isOver());
-        if (answering != replica.answers() || ledBy != otherLeader() || listener.waitInVain()) {
+        audit.tick();
+        if (answering != mayAnswer() || ledBy != otherLeader() || listener.waitInVain()) {
             changed();
         }
         return replica.tick();
@@ -199,12 +211,21 @@ public final class HostedShard implements Observer {
         loop.alarm("another process is running as node " + loop.self() + "; stop one of the two");
     }
 
+    /** In words for an operator; empty if the replica is recovered, led and answering. */
+    public String trouble() {
+        String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
+        return trouble.isEmpty() && audit.isOpen()
+                ? "this node waits for a majority to confirm its copy of " + ReplicaDiagnosis.name(id)
+                        + ", since a member's key has been retired"
+                : trouble;
+    }
+
     /** Why this replica cannot serve a request, with a better node to ask if it knows one. */
     public Reply.Failure refusal() {
-        if (dropped || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !answering)) {
+        if (dropped || (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED && !replica.answers())) {
             return set.misrouted(id);
         }
-        String trouble = ReplicaDiagnosis.of(replica, set.failureDetector);
+        String trouble = trouble();
         return new Reply.Failure(ErrorCode.UNAVAILABLE,
                 trouble.isEmpty() ? ReplicaDiagnosis.name(id) + " did not hear from a majority in time" : trouble,
                 otherLeader(), 0);
@@ -235,15 +256,17 @@ public final class HostedShard implements Observer {
             }
         };
         long deadline = loop.now() + set.host.timing().patience();
-        if (!answering) {
-            refuse.run();
-        } else if (index == 0) {
-            awaitQuorumRead(deadline, give, refuse);
-        } else if (index > committed) {
-            awaitCommit(index, deadline, give, refuse);
-        } else {
-            give.run();
-        }
+        audit.afterwards(() -> {
+            if (!answering) {
+                refuse.run();
+            } else if (index == 0) {
+                awaitQuorumRead(deadline, give, refuse);
+            } else if (index > committed) {
+                awaitCommit(index, deadline, give, refuse);
+            } else {
+                give.run();
+            }
+        });
     }
 
     private void refuse(CompletableFuture<?> result) {

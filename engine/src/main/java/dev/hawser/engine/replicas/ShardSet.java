@@ -75,15 +75,27 @@ public final class ShardSet {
                 timers.markDue(id);
                 if (shard == null) {
                     addEmpty(id, HardState.BLANK, loop.platform.random().nextLong());
+                } else {
+                    shard.audit.review();
                 }
             } else if (shard != null
                     && shard.replica.log().configuration().target() <= loop.directory.orderedGeneration(id)) {
                 // A directory copy that is older than the replica's own configuration is no reason to delete anything.
-                hosted.remove(shard);
-                shard.drop();
-                loop.store.drop(id);
+                drop(shard);
             }
         }
+    }
+
+    private void drop(HostedShard shard) {
+        hosted.remove(shard);
+        shard.drop();
+        loop.store.drop(shard.id);
+    }
+
+    /** For a replica whose log is false. It is then as one whose disk was lost. */
+    void replaceWithEmpty(HostedShard shard) {
+        drop(shard);
+        reconcile(List.of(shard.id));
     }
 
     private void addEmpty(int id, HardState hardState, long incarnationId) {
@@ -111,6 +123,16 @@ public final class ShardSet {
         if (shard == null) {
             return Rejection.MISROUTED;
         }
+        if (!shard.audit.isOpen()) {
+            return deliver(shard, verified, message);
+        }
+        shard.audit.compare(verified.from().node(), message);
+        Rejection rejection = deliver(shard, verified, message);
+        // These two judge the sender by this replica's log, which may itself be what is wrong.
+        return rejection == Rejection.FALSE_ACK || rejection == Rejection.NOT_LEADER ? Rejection.CONFLICT : rejection;
+    }
+
+    private @Nullable Rejection deliver(HostedShard shard, Verified verified, Message.ForShard message) {
         return switch (message) {
             case Message.RepairRequest repairRequest -> {
                 repairs.onRepairRequest(verified.from().node(), shard.id, repairRequest.index(), false);

@@ -175,21 +175,25 @@ final class Reads {
 
     private void afterQuorumRead(HostedShard shard, Pending pending, long patience, Runnable serve,
             Supplier<Reply.Failure> late) {
-        if (shard.isAnswering() && shard.replica.reachesMajority()) {
-            shard.awaitQuorumRead(loop.now() + patience, serve, () -> pending.answer(late.get()));
-        } else {
-            pending.answer(shard.refusal());
-        }
+        shard.afterAudit(() -> {
+            if (shard.isAnswering() && shard.replica.reachesMajority()) {
+                shard.awaitQuorumRead(loop.now() + patience, serve, () -> pending.answer(late.get()));
+            } else {
+                pending.answer(shard.refusal());
+            }
+        });
     }
 
     private void whenCommitted(HostedShard shard, Pending pending, long index, long patience, Runnable serve,
             Runnable expired) {
-        if (!shard.isAnswering()) {
-            pending.answer(shard.refusal());
-        } else if (shard.committed() >= index) {
-            serve.run();
-        } else {
-            shard.awaitCommit(index, loop.now() + patience, serve, expired);
-        }
+        shard.afterAudit(() -> {
+            if (!shard.isAnswering()) {
+                pending.answer(shard.refusal());
+            } else if (shard.committed() >= index) {
+                serve.run();
+            } else {
+                shard.awaitCommit(index, loop.now() + patience, serve, expired);
+            }
+        });
     }
 }

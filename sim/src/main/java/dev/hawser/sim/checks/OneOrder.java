@@ -26,6 +26,9 @@ final class OneOrder extends Check {
     @Override
     public void opened(Boot boot, WatchedStore store) {
         store.shadows().forEach((shard, shadow) -> {
+            if (shadow.committed > 0 && history.isExcused(shadow.log.get(shadow.committed - 1))) {
+                return;
+            }
             require(shadow.committed <= history.log(shard).size(),
                     () -> boot + " recovers a commit of shard " + shard + " that never was");
             agree(boot, shadow.log, shadow.committed, shard);

@@ -20,6 +20,7 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
+import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.Watcher;
@@ -47,7 +48,7 @@ public final class Recovery {
     private final Runnable vouch;
     private int probes;
 
-    /** {@code vouch} is run while a shard has a removed member, without whom it cannot gather everyone. */
+    /** {@code vouch} is run while a shard has a removed or misled member, without whom it cannot gather everyone. */
     public Recovery(World world, Operator operator, Runnable vouch) {
         this.world = world;
         this.operator = operator;
@@ -136,7 +137,8 @@ public final class Recovery {
                 throw new Violation("progress", found);
             }
             List.copyOf(world.machines()).forEach(this::tend);
-            if (world.scheduler.now() >= vouchAt && hasRemovedMember()) {
+            if (world.scheduler.now() >= vouchAt
+                    && (hasRemovedMember() || world.timesReached(Landmark.REPLICA_MISLED) > 0)) {
                 vouchAt = world.scheduler.now() + VOUCH_AFTER;
                 vouch.run();
             }

@@ -7,6 +7,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -62,6 +63,9 @@ public final class History {
     private final List<List<Fact>> logs = new ArrayList<>();
     private final Map<List<String>, List<StoredEvent>> streams = new HashMap<>();
     private final Set<Hash> forgeries = new HashSet<>();
+    /** Forgeries that a replica cannot be blamed for committing, and the keys that each machine was shown with them. */
+    private final Set<Hash> excused = new HashSet<>();
+    private final Map<Machine, Set<Peer>> exposures = new HashMap<>();
     private Directory directory;
 
     History(World world, Genesis genesis) {
@@ -125,6 +129,26 @@ public final class History {
         forgeries.add(forged.hash());
     }
 
+    /** The same, but it may commit there if it comes with keys whose retirement is not complete. */
+    public void tolerate(Entry forged, Machine at, List<Peer> incomplete) {
+        tolerate(forged);
+        if (!incomplete.isEmpty()) {
+            // The acks of these keys also count for the forgeries before it.
+            excused.addAll(forgeries);
+            exposures.computeIfAbsent(at, _ -> new HashSet<>()).addAll(incomplete);
+        }
+    }
+
+    public boolean isExcused(Fact fact) {
+        return !excused.isEmpty() && excused.contains(fact.entry.hash());
+    }
+
+    /** Whether the process has yet to hear that such a key is retired. Nothing is promised of its answers until then. */
+    boolean mayBeMisled(Boot boot) {
+        return exposures.getOrDefault(boot.machine, Set.of()).stream()
+                .anyMatch(key -> !boot.engine().directory().isRetired(key.node(), key.keyRank()));
+    }
+
     public boolean isForged(Fact fact) {
         return forgeries.contains(fact.entry.hash());
     }
@@ -161,6 +185,11 @@ public final class History {
     /** Records that a replica has committed {@code log} through {@code index}. */
     void commit(Boot boot, List<Fact> log, int index) {
         Fact last = log.get(index - 1);
+        if (isExcused(last)) {
+            boot.machine.markBehind();
+            world.reach(Landmark.REPLICA_MISLED, boot);
+            return;
+        }
         world.tell(watcher -> watcher.committing(boot, last));
         List<Fact> committed = log(last.entry.shard());
         while (committed.size() < index) {

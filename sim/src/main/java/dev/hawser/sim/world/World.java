@@ -102,12 +102,15 @@ public final class World {
         tell(watcher -> watcher.asked(call));
         Reservation reservation = pools.computeIfAbsent(boot, _ -> Pools.forMemory(0))
                 .open(request instanceof Request.Append append ? Payer.tenant(append.tenant()) : Payer.OPERATORS);
+        boolean excused = history.mayBeMisled(boot);
         boot.later(delayNanos, () -> boot.engine().handle(request, reservation, reply -> {
             trace(() -> "client: " + call + " gives " + Words.of(reply));
             reservation.close();
             call.answer(reply);
-            tell(watcher -> watcher.answered(call, reply));
-            scheduler.after(shape.linkNanos(), () -> then.accept(reply));
+            if (!excused && !history.mayBeMisled(boot)) {
+                tell(watcher -> watcher.answered(call, reply));
+                scheduler.after(shape.linkNanos(), () -> then.accept(reply));
+            }
         }));
         return call;
     }

@@ -1,14 +1,10 @@
-package dev.hawser.cli.admin;
+package dev.hawser.directory.topology;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hawser.directory.topology.NodeEntry;
-import dev.hawser.directory.topology.NodeSpec;
-import dev.hawser.directory.topology.NodeState;
-import dev.hawser.directory.topology.Placement;
-import dev.hawser.directory.topology.Topology;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,9 +14,14 @@ class StaleMajoritiesTest {
 
     /** The directory is on 1-5. The one shard was on 6-10, and has moved to 9-13. */
     private static Topology withRemoved(Integer... removed) {
+        return topology(Set.of(removed), NONE);
+    }
+
+    private static Topology topology(Set<Integer> removed, Set<Integer> rotated) {
         List<NodeEntry> nodes = IntStream.rangeClosed(1, 14)
-                .mapToObj(id -> new NodeEntry(new NodeSpec(id, "z", "p:1", "c:1", "h:1"),
-                        List.of(removed).contains(id) ? NodeState.REMOVED : NodeState.ACTIVE, 0, 1, null))
+                .mapToObj(id -> NodeEntry.joining(new NodeSpec(id, "z", "p:1", "c:1", "h:1"), 0, 0))
+                .map(node -> rotated.contains(node.id()) ? node.withFloor(2) : node)
+                .map(node -> removed.contains(node.id()) ? node.withState(NodeState.REMOVED, 1) : node)
                 .toList();
         return new Topology(5, 1, nodes, List.of(), 0, List.of(placement(1), placement(6, 9)));
     }
@@ -32,7 +33,7 @@ class StaleMajoritiesTest {
     }
 
     private static Set<Integer> holdingUpRemoval(Topology topology, int node, Integer... unheard) {
-        return StaleMajorities.confirmingKeys(topology, Set.of(node), Set.of(node)).among(Set.of(unheard));
+        return StaleMajorities.believingKeys(topology, Set.of(node)).among(Set.of(unheard));
     }
 
     @Test
@@ -44,7 +45,7 @@ class StaleMajoritiesTest {
     @Test
     void nodesRemovedEarlierMayLie() {
         assertEquals(Set.of(8), holdingUpRemoval(withRemoved(6, 7), 6, 8));
-        assertEquals(NONE, holdingUpRemoval(withRemoved(6, 7, 8), 6, 9, 10));
+        assertEquals(Set.of(9, 10), holdingUpRemoval(withRemoved(6, 7, 8), 6, 9, 10));
     }
 
     @Test
@@ -54,11 +55,31 @@ class StaleMajoritiesTest {
     }
 
     @Test
-    void theOldKeysOfARotationMayLieUnlessTheyAreAMajorityAnyway() {
-        assertEquals(Set.of(3), StaleMajorities.confirmingKeys(withRemoved(), Set.of(1, 2), NONE).among(Set.of(3)));
-        StaleMajorities all = StaleMajorities.confirmingKeys(withRemoved(), Set.of(1, 2, 3, 4, 5), NONE);
-        assertEquals(NONE, all.among(Set.of(1, 2)));
-        assertEquals(Set.of(1, 2, 3), all.among(Set.of(1, 2, 3)));
+    void keysThatEarlierOrdersRetiredMayLie() {
+        assertEquals(NONE, holdingUpRotation(Set.of(6), 6, 8));
+        assertEquals(Set.of(8), holdingUpRotation(Set.of(6, 7), 7, 8));
+    }
+
+    @Test
+    void retiredKeysThatAreAMajorityByThemselvesCanMisleadAnyMemberOfTheShard() {
+        assertEquals(Set.of(9, 13), holdingUpRotation(Set.of(6, 7, 8), 8, 9, 13, 14));
+    }
+
+    @Test
+    void aMajorityOfTheDirectoryCanMisleadEveryNode() {
+        assertEquals(NONE, holdingUpRotation(Set.of(1, 2), 2, 14));
+        assertEquals(Set.of(14), holdingUpRotation(Set.of(1, 2, 3), 3, 14));
+    }
+
+    @Test
+    void aNodeThatSharesNoShardWithTheKeyIsNotWaitedFor() {
+        Set<Integer> all = IntStream.rangeClosed(1, 14).boxed().collect(Collectors.toSet());
+        assertEquals(NONE, holdingUpRotation(all, 6, 14));
+        assertEquals(NONE, holdingUpRotation(all, 14, 6, 7, 8));
+    }
+
+    private static Set<Integer> holdingUpRotation(Set<Integer> everRotated, int node, Integer... unheard) {
+        return StaleMajorities.believingKeys(topology(NONE, everRotated), Set.of(node)).among(Set.of(unheard));
     }
 
     @Test

@@ -1,0 +1,165 @@
+package dev.hawser.engine.replicas;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.consensus.RaftLog;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Placement;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Waits;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.Configuration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a replica's log when the node hears that a key of its shard is retired. The news may be late, and the key's
+ * holder may have misled the replica meanwhile. So it answers nobody until keys in force have confirmed its log, which
+ * takes one round trip. If a majority of them signs another entry in the place of a committed one, it starts again empty.
+ */
+final class LogAudit {
+    /** One open question: whether the log was true through {@code last}. */
+    private static final class Doubt {
+        final Position last;
+        final long since;
+        final List<Waits.Wait> requests = new ArrayList<>();
+        /** The members whose rival entry, or with this node's own id whose log, is being put to the majority. */
+        final Set<Integer> asking = new HashSet<>();
+        /** By member, an entry that differs from a committed one. */
+        final Map<Integer, Position> rivals = new TreeMap<>();
+        long comparedAt;
+
+        Doubt(Position last, long since) {
+            this.last = last;
+            this.since = since;
+            comparedAt = since;
+        }
+    }
+
+    private final HostedShard shard;
+    private final ShardSet set;
+    private final Loop loop;
+    private final RaftLog log;
+    /** The nodes as they were at the last review, for their key floors. */
+    private List<NodeEntry> reviewed = List.of();
+    private @Nullable Doubt doubt;
+
+    LogAudit(HostedShard shard, ShardSet set) {
+        this.shard = shard;
+        this.set = set;
+        loop = set.loop;
+        log = shard.replica.log();
+    }
+
+    boolean isOpen() {
+        return doubt != null;
+    }
+
+    /** Call it when the directory has changed for the shard, before the node serves by that copy. */
+    void review() {
+        Topology topology = loop.directory.topology();
+        Placement placement = topology.placement(shard.id);
+        boolean retired = log.last().index() > 0 && placement.generations().stream()
+                .skip(Math.min(log.committedConfiguration().generation(), placement.settled()))
+                .flatMap(generation -> generation.voters().stream())
+                .anyMatch(node -> node != loop.self() && topology.node(node).keyFloor() > floorKnown(node));
+        reviewed = topology.nodes();
+        if (retired) {
+            Doubt opened = new Doubt(log.last(), loop.now());
+            if (doubt != null) {
+                opened.requests.addAll(doubt.requests);
+            }
+            doubt = opened;
+            shard.changed();
+            askToConfirm(opened);
+        }
+    }
+
+    /** A floor that the log has committed was known to the replica when it took that entry. */
+    private long floorKnown(int node) {
+        Configuration.Member seat = log.committedConfiguration().member(node);
+        return Math.max(seat == null ? 0 : seat.keyFloor(),
+                node <= reviewed.size() ? reviewed.get(node - 1).keyFloor() : KeyRank.of(0, 1));
+    }
+
+    /** Runs a request now, unless an audit has just begun: that usually ends sooner than a retry elsewhere would. */
+    void afterwards(Runnable request) {
+        if (doubt == null || loop.now() - doubt.since > loop.timeouts.request()) {
+            request.run();
+        } else {
+            doubt.requests.add(set.waits.until(doubt.since + loop.timeouts.request(), request, request));
+        }
+    }
+
+    void tick() {
+        Doubt open = doubt;
+        if (open != null && log.committed().index() > open.last.index()) {
+            // No retired key had a part in that commit, and its hash covers all before it.
+            close(open);
+        } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.retry()) {
+            open.comparedAt = loop.now();
+            askToConfirm(open);
+            open.rivals.forEach((node, rival) -> ask(open, node, rival, this::startAgain));
+            open.rivals.clear();
+            // These two are answered in any term. One shows a member's entry at the commit, the other a shorter log.
+            for (int node : loop.directory.topology().placement(shard.id).current()) {
+                if (node != loop.self()) {
+                    set.host.send(node, new Message.RepairRequest(shard.id, log.committed().index()));
+                    set.host.send(node, new Message.Probe(shard.id, 0));
+                }
+            }
+        }
+    }
+
+    private void askToConfirm(Doubt open) {
+        // A tail that a later leader has replaced needs no more checking.
+        ask(open, loop.self(), log.holds(open.last) ? open.last : log.last(), () -> close(open));
+    }
+
+    /** Looks in a member's message for an entry that differs from a committed one. */
+    void compare(int from, Message.ForShard message) {
+        Position theirs = switch (message) {
+            case Message.Ack ack -> ack.synced();
+            case Message.RepairResponse response -> response.batch().entries().stream().map(Entry::position)
+                    .filter(each -> each.index() == log.committed().index()).findAny().orElse(null);
+            default -> null;
+        };
+        if (doubt != null && theirs != null && theirs.index() <= log.committed().index()) {
+            Position mine = log.position(theirs.index());
+            if (mine != null && !mine.equals(theirs)) {
+                doubt.rivals.put(from, theirs);
+            }
+        }
+    }
+
+    private void ask(Doubt open, int claimant, Position position, Runnable signed) {
+        if (open.asking.add(claimant)) {
+            shard.replica.askMajority(position, checkpoint -> loop.later(() -> {
+                open.asking.remove(claimant);
+                if (checkpoint != null && open.equals(doubt) && !shard.isDropped()) {
+                    signed.run();
+                }
+            }));
+        }
+    }
+
+    private void close(Doubt open) {
+        doubt = null;
+        shard.changed();
+        open.requests.forEach(Waits.Wait::wake);
+    }
+
+    private void startAgain() {
+        loop.alarm("retired keys had misled this node's replica of " + ReplicaDiagnosis.name(shard.id)
+                + ", which it has dropped and copies again. Someone holds those keys, and clients that reached this node"
+                + " before it heard of their retirement may have been told what never happened");
+        set.replaceWithEmpty(shard);
+    }
+}

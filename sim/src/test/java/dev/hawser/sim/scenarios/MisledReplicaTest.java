@@ -1,0 +1,146 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Change;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.sim.world.Call;
+import dev.hawser.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** E misses the retirement of its peers' keys, and their holder sends it entries. */
+class MisledReplicaTest {
+    /** The first key seals, and all of them ack. */
+    private static void forgeAtE(Stage s, int entries, List<Signer> keys) {
+        Position last = s.last(s.e);
+        for (int i = 0; i < entries; i++) {
+            SealedBatch forged = s.forger.batch(keys.getFirst(), 0, last.term(), last,
+                    s.forger.eventBatch(Stage.TENANT, i == 0 ? Stage.STREAM : "forged-" + i));
+            s.world.history.tolerate(forged.first(), s.e, keys.stream().skip(1).map(Stage::peer).toList());
+            s.network.deliver(Stage.peer(keys.getFirst()), s.e.boot(),
+                    s.forger.frame(new Message.Append(0, last.term(), List.of(forged))));
+            last = forged.last().position();
+        }
+        for (Signer key : keys) {
+            s.network.deliver(Stage.peer(key), s.e.boot(), s.forger.frame(new Message.Ack(0, last.term(), last,
+                    s.replica(s.world.machine(key.keyCertificate().node())).incarnation(), -1, false, 0)));
+        }
+        s.run(100 * MILLI);
+        assertEquals(last, s.last(s.e));
+    }
+
+    /** Returns a token that E can answer. */
+    private static String misleadAfterTwoRotations(Stage s, int entries) {
+        String token = s.commit().token();
+        s.settle();
+        List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+        s.isolate(s.e);
+        s.rotate(s.a);
+        s.rotate(s.b);
+        s.commit(s.a);
+        forgeAtE(s, entries, stolen);
+        assertEquals(s.last(s.e).index(), s.committed(s.e));
+        return token;
+    }
+
+    private static void assertMendsItself(Stage s, String token) {
+        s.network.heal();
+        s.settle();
+        assertEquals(s.read(s.c, null).events(), s.read(s.e, token).events());
+        assertEquals(1, s.e.boot().alarms().size());
+        assertTrue(s.e.boot().alarms().getFirst().contains("retired keys had misled"));
+        assertEquals(0, s.e.boot().engine().counters().rejections().total(Rejection.EQUIVOCATION));
+    }
+
+    /** The forged log is shorter than the true one, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aForgedCommitIsDroppedAndTheLeaderIsNotBlamed(int entries) {
+        Stage.play(s -> assertMendsItself(s, misleadAfterTwoRotations(s, entries)));
+    }
+
+    @Test
+    void aRestartDoesNotEndTheDoubt() {
+        Stage.play(s -> {
+            String token = misleadAfterTwoRotations(s, 20);
+            s.run(2 * SECOND);
+            Stage.Dam proof = s.dam(Message.Cosignature.class, s.e);
+            s.network.heal();
+            s.run(2 * SECOND);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            s.e.kill();
+            s.e.start();
+            proof.remove();
+            assertMendsItself(s, token);
+        });
+    }
+
+    @Test
+    void theMembersThatReplacedTheRemovedOnesGiveTheProof() {
+        Stage.play(7, 1, s -> {
+            String token = s.commit().token();
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.e);
+            for (Machine gone : List.of(s.b, s.a)) {
+                s.operator.order(Change.RemoveNode.byForce(gone.node));
+                s.until("its shards have moved", () -> s.world.history.directory().hostedShards(gone.node).isEmpty());
+                if (gone.equals(s.b)) {
+                    forgeAtE(s, 20, stolen);
+                }
+            }
+            assertMendsItself(s, token);
+        });
+    }
+
+    @Test
+    void oneRetiredKeyCannotMakeALogLookTheMostUpToDate() {
+        Stage.play(s -> {
+            Signer stolen = s.a.signer();
+            s.isolate(s.e);
+            s.rotate(s.a);
+            Reply.Appended kept = s.commit(s.a);
+            forgeAtE(s, 20, List.of(stolen));
+            s.a.kill();
+            s.dam((from, _, message) -> from.node() != s.e.node && message instanceof Message.VoteRequest);
+            s.network.heal();
+            s.never(5 * SECOND, "E is elected", () -> s.anyLeads(s.e));
+            assertEquals(kept.version(), s.read(s.b, kept.token()).head());
+            s.a.start();
+        });
+    }
+
+    @Test
+    void anHonestRotationRefusesNoReadAndDropsNothing() {
+        Stage.play(s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.operator.rotateKeys(Stage.ids(s.a, s.b, s.c, s.d, s.e));
+            List<Call> calls = new ArrayList<>();
+            while (s.replica(s.e).log().committedConfiguration().members().stream()
+                    .anyMatch(seat -> seat.keyFloor() == 1)) {
+                assertTrue(calls.size() < 30_000, "the rotation ends");
+                calls.add(s.send(s.e, s.newRead(token)));
+                s.run(MILLI);
+            }
+
+            calls.forEach(call -> assertInstanceOf(Reply.Page.class, s.await(call)));
+            assertEquals(List.of(), s.e.boot().alarms());
+        });
+    }
+}
