@@ -11,6 +11,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,6 +35,7 @@ public final class AdminClient {
     public static final String DIRECTORY = "directory";
     public static final String VERSION = "directory-version";
     public static final String MARK = "directory-mark";
+    public static final String POSITION = "directory-position";
     public static final String GENESIS = "genesis";
     public static final String ORDER = "order";
     public static final String OUTCOME = "outcome";
@@ -139,8 +142,26 @@ public final class AdminClient {
 
     /** At one node, or with 0 at any. */
     public CompletableFuture<DirectoryMark> mark(int node) {
-        return client.withTimeout(PATIENCE).callAsync(node, MARK, new byte[0])
+        return mark(node, new byte[0]);
+    }
+
+    /** It fails unless that copy is on the node's disk, where a power loss cannot take it back. */
+    public CompletableFuture<DirectoryMark> storedMark(int node) {
+        return mark(node, new WireWriter().bool(true).toBytes());
+    }
+
+    private CompletableFuture<DirectoryMark> mark(int node, byte[] body) {
+        return client.withTimeout(PATIENCE).callAsync(node, MARK, body)
                 .thenApply(bytes -> WireReader.leading(bytes, DirectoryMark::read));
+    }
+
+    /** A member's position at an index of the directory's log. Empty from one that is below the second level. */
+    public CompletableFuture<Optional<Position>> position(int node, long index) {
+        return client.withTimeout(PATIENCE).callAsync(node, POSITION, new WireWriter().number(index).toBytes())
+                .thenApply(bytes -> Optional.of(WireReader.leading(bytes, Position::read)))
+                .exceptionallyCompose(failure -> code(failure) == ErrorCode.BAD_REQUEST
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     public Genesis genesis() {

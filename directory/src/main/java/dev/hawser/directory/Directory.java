@@ -60,6 +60,7 @@ public final class Directory implements Membership {
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
     private volatile Position position;
+    private volatile Position pinned;
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
@@ -71,6 +72,7 @@ public final class Directory implements Membership {
         this.genesis = genesis;
         stateMachine = new DirectoryStateMachine(genesis, build);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
+        pinned = position;
         proofs = new Proofs(this);
         authenticator = new Authenticator(genesis.cluster(), stateMachine.accounts);
         prover = new Prover(this, stateMachine);
@@ -119,7 +121,7 @@ public final class Directory implements Membership {
             if (entry.shard() != Shards.DIRECTORY) {
                 return Rejection.WRONG_SHARD;
             }
-            if (!entry.follows(last)) {
+            if (!entry.follows(last) || (entry.index() == pinned.index() && !entry.position().equals(pinned))) {
                 return Rejection.BROKEN_CHAIN;
             }
             last = entry.position();
@@ -167,6 +169,24 @@ public final class Directory implements Membership {
     /** Of the last entry applied. */
     public Position position() {
         return position;
+    }
+
+    /**
+     * Names a position that is known to be true: one that this copy has had, or before any is applied, one that it has yet
+     * to reach. Keys that were retired by then can prove anything to a copy that is short of it.
+     */
+    public void pin(Position known) {
+        pinned = known;
+    }
+
+    /** At first the origin. */
+    public Position pinned() {
+        return pinned;
+    }
+
+    public boolean hasReachedPin() {
+        // In this order, since the pin may move up behind the copy.
+        return pinned.index() <= version();
     }
 
     public Topology topology() {

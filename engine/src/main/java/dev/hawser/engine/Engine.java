@@ -267,6 +267,11 @@ public final class Engine {
         return requestHandler.isCurrent();
     }
 
+    /** Whether it is current on the word of a shard's majority. A node with no shards only passes requests on. */
+    public boolean mayShowTenants() {
+        return requestHandler.mayShowTenants();
+    }
+
     /** Whether the replicas made at start are durable, so that the first-boot marker can go. */
     public boolean founded() {
         return founded;

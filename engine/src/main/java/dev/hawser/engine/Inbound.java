@@ -130,7 +130,7 @@ final class Inbound {
             case Message.Entries entries -> shards.host.blocks().take(verified, entries, this::dispatch);
             case Message.BlockAck ack -> shards.host.blocks().onAck(verified, ack);
             case Message.Deltas deltas -> {
-                return sync.accept(deltas.deltas());
+                return sync.onDeltas(from, deltas.deltas());
             }
             case Message.SliceEnd end -> credits.onSliceEnd(from, end);
             case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());

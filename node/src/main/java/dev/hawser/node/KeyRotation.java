@@ -94,9 +94,9 @@ final class KeyRotation {
         if (topology != seen) {
             seen = topology;
             learn(KnownTrust.Facts.of(topology));
-            copyIsOutdated = trust.isAheadOf(topology, node);
         }
-        if (newlyIssued() != null) {
+        copyIsOutdated = trust.isAheadOf(directory, node);
+        if (trust.pin(directory.pinned()) || newlyIssued() != null) {
             queueSave();
         }
     }

@@ -106,6 +106,7 @@ public final class Node implements NodeContext, AutoCloseable {
             Bundle bundle = config.bundle();
             Directory directory = new Directory(bundle.genesis(config.cluster()), build);
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
+            trust.pinned().ifPresent(directory::pin);
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),
@@ -114,7 +115,7 @@ public final class Node implements NodeContext, AutoCloseable {
             wiring = new Wiring(parts, directory, openStore(parts));
             onClose(parts.loop()::stop);
             onClose(wiring.links);
-            operations = new Operations(directory, wiring.engine::isCurrent, alarms, threads);
+            operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);
             wiring.keyRotation.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
                     new Forwarding(directory),

@@ -12,6 +12,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -90,6 +91,23 @@ final class Evidence {
         known = poll.view();
         knownIsConfirmed = poll.confirmed();
         return poll;
+    }
+
+    /** A committed position, as a majority gives it. Empty below the second level, where bundles pin none. */
+    Optional<Position> position(long index) {
+        Deadline deadline = new Deadline(PATIENCE);
+        do {
+            DirectoryQuorum quorum = calls.quorum();
+            Optional<Optional<Position>> agreed = quorum.agreed(Admin.await(Answers.until(quorum.members(),
+                    node -> calls.position(node, index), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
+                    .given());
+            if (agreed.isPresent()) {
+                return agreed.get();
+            }
+            calls.refreshQuorum();
+        } while (pause(deadline));
+        throw CliException.of(ErrorCode.UNAVAILABLE,
+                "no majority of the directory's members agrees on its log; `hawser status` says why");
     }
 
     /** What a majority says became of an order. Empty if it does not know of it yet. */

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Limits;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
@@ -116,8 +117,9 @@ public final class NodeAdd extends AdminCommand {
             throws IOException, InterruptedException {
         Bundle bundle = new Bundle(folder);
         if (!awaitsItsOrder(bundle, admin, node)) {
-            Topology topology = admin.directory().topology();
-            Bundle.create(folder, admin.requireGenuine(topology), topology, admin.authority(), node, Map.of());
+            DirectoryView view = admin.directory();
+            Bundle.create(folder, admin.requireGenuine(view.topology()), view.topology(),
+                    admin.evidence().position(view.version()).orElse(null), admin.authority(), node, Map.of());
         }
         try {
             admin.awaitSpread(admin.order(List.of(new Change.AddNode(node))));

@@ -1,10 +1,13 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.api.Lease;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +15,39 @@ import org.jspecify.annotations.Nullable;
  * majority, and then until the leases that were given before have run out.
  */
 final class Retirement {
+    private final Admin admin;
+    private final Set<Integer> retired;
     private final Spread spread;
     private final StaleMajorities majorities;
+    /** Silent members of shards whose logs still honour the keys. One could be elected with entries that those sealed. */
+    private Set<Integer> electable = Set.of();
     private @Nullable Deadline leases;
 
     /** For the retirement that the directory holds at {@code index}. {@code cutOff} are the nodes that it leaves no key. */
     Retirement(Admin admin, Topology topology, long index, Set<Integer> retired, Set<Integer> cutOff) {
+        this.admin = admin;
+        this.retired = retired;
         spread = new Spread(admin, topology, index, cutOff);
         majorities = StaleMajorities.believingKeys(topology, retired);
     }
 
     /** The first wait. The second starts to run when this succeeds, so call it before other waits. */
     void confirm() throws InterruptedException {
-        if (leases == null
-                && spread.await(unheard -> majorities.among(unheard).isEmpty(), new Deadline(Spread.PATIENCE))) {
+        Deadline deadline = new Deadline(Spread.PATIENCE);
+        if (leases == null && spread.await(unheard -> majorities.among(unheard).isEmpty(), deadline)
+                && awaitLogs(deadline)) {
             leases = Spread.expiryOf(Lease.OUTLAST_MILLIS);
         }
+    }
+
+    private boolean awaitLogs(Deadline deadline) throws InterruptedException {
+        do {
+            ClusterStatus status = admin.status();
+            electable = status.shardsHonouringOldKeys(retired::contains).stream()
+                    .flatMap(shard -> status.shard(shard).members().stream()).filter(spread.unheard()::contains)
+                    .filter(node -> status.silent().containsKey(node)).collect(Collectors.toCollection(TreeSet::new));
+        } while (!electable.isEmpty() && deadline.pause());
+        return electable.isEmpty();
     }
 
     /** Does what is left of the second wait, and returns whether the retirement is complete. */
@@ -40,7 +60,8 @@ final class Retirement {
 
     /** The nodes that keep it from being confirmed. */
     Set<Integer> awaited() {
-        return majorities.among(spread.unheard());
+        Set<Integer> awaited = majorities.among(spread.unheard());
+        return awaited.isEmpty() ? electable : awaited;
     }
 
     static String whyIncomplete(Set<Integer> awaited, String command) {

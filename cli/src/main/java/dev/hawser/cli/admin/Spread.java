@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Follows which nodes have shown that they have applied the directory up to an index. */
+/** Follows which nodes have shown that they have stored the directory up to an index. */
 final class Spread {
     /** For nodes that are busy, or starting. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -43,7 +43,7 @@ final class Spread {
     boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
         do {
             Set<Integer> asked = unheard;
-            unheard = without(asked, Admin.await(Answers.until(asked, admin.calls()::mark,
+            unheard = without(asked, Admin.await(Answers.until(asked, admin.calls()::storedMark,
                     marks -> fewEnough.test(without(asked, marks)), Duration.ZERO)).given());
         } while (!fewEnough.test(unheard) && deadline.pause());
         return fewEnough.test(unheard);

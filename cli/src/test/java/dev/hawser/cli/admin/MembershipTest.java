@@ -32,6 +32,7 @@ class MembershipTest {
             assertEquals(2, cluster.run(add.replace("127.0.0.1", "127.0.0.1:80") + cluster.sparePort).exit());
             assertFalse(Files.exists(cluster.bundle(8).resolve("keys")));
             cluster.ok(add + cluster.sparePort);
+            assertTrue(Files.readString(cluster.bundle(8).resolve("keys/trust")).contains("directory-position = "));
             cluster.start(8);
             cluster.awaitSaying("No shards yet on node 8");
             cluster.ok("shards rebalance --measure 1");

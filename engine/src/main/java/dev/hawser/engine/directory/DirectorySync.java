@@ -33,6 +33,9 @@ public final class DirectorySync {
     private final NavigableMap<Long, Integer> notes = new TreeMap<>();
     private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
+    private final PinnedChain chain;
+    private final Pinner pinner;
+    private int pulledFrom;
     private long pulledAt;
     private boolean pulling;
     private int turn;
@@ -44,6 +47,8 @@ public final class DirectorySync {
         this.failureDetector = failureDetector;
         this.onAdvance = onAdvance;
         noteRepairs = new NoteRepairs(loop, flusher, failureDetector);
+        chain = new PinnedChain(loop.directory);
+        pinner = new Pinner(loop, failureDetector);
     }
 
     /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
@@ -62,8 +67,21 @@ public final class DirectorySync {
         return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
     }
 
+    /** While the way to the pin is unknown only the peer that was asked is heard, so that no other can spoil it. */
+    public @Nullable Rejection onDeltas(int from, List<Delta> deltas) {
+        if (chain.isTracing() && from == pulledFrom && chain.trace(from, deltas)) {
+            pulling = false;
+            pull(from);
+        }
+        return accept(deltas.stream().takeWhile(delta -> isOld(delta) || chain.admits(delta)).toList());
+    }
+
+    private boolean isOld(Delta delta) {
+        return delta.entries().getLast().index() <= loop.directory.version();
+    }
+
     @Nullable
-    public Rejection accept(List<Delta> deltas) {
+    Rejection accept(List<Delta> deltas) {
         if (deltas.size() == 1) {
             passOn(deltas.getFirst());
         }
@@ -100,7 +118,7 @@ public final class DirectorySync {
     }
 
     public void onPull(int from, long after) {
-        if (after > loop.directory.version()) {
+        if (after > chain.after()) {
             pull(from);
         } else if (after < loop.directory.version() && loop.platform.hasRoom(from) && serving.add(from)) {
             List<Integer> wanted = notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).toList();
@@ -128,12 +146,14 @@ public final class DirectorySync {
     /** A peer that claims a version which it cannot supply costs one wait, and then it is another's turn. */
     public void tick() {
         noteRepairs.tick();
-        if (pulling && loop.now() - pulledAt > loop.timeouts.retry()) {
+        pinner.tick();
+        // While tracing a late answer is not heard, so the wait allows for a large one.
+        if (pulling && loop.now() - pulledAt > (chain.isTracing() ? loop.timeouts.request() : loop.timeouts.retry())) {
             pulling = false;
         }
         if (!pulling) {
             List<Integer> ahead = failureDetector
-                    .peers(heartbeat -> heartbeat.directoryVersion() > loop.directory.version());
+                    .peers(heartbeat -> heartbeat.directoryVersion() > chain.after());
             if (!ahead.isEmpty()) {
                 pull(ahead.get(Math.floorMod(turn++, ahead.size())));
             }
@@ -144,7 +164,8 @@ public final class DirectorySync {
         if (!pulling) {
             pulling = true;
             pulledAt = loop.now();
-            flusher.send(from, new Message.Pull(loop.directory.version()));
+            pulledFrom = from;
+            flusher.send(from, new Message.Pull(chain.after()));
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.KeyRank;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.loop.Flusher;
@@ -32,14 +34,18 @@ public final class DirectoryFreshness {
     private volatile @Nullable String starting = "this node has just started";
     private volatile String cutOff = "this node has been paused";
     private volatile long trustedUntil;
+    /** The same, on a majority's word alone. */
+    private volatile long vouchedUntil;
     private volatile long knownKeyFloor;
     private volatile boolean retired;
+    private volatile boolean enrolledUnawares;
 
     public DirectoryFreshness(ShardSet shards, Flusher flusher) {
         this.shards = shards;
         this.flusher = flusher;
         loop = shards.loop;
         trustedUntil = loop.now() - 1;
+        vouchedUntil = trustedUntil;
         shardsTrustedUntil = new AtomicLongArray(
                 LongStream.generate(() -> trustedUntil).limit(loop.directory.shardCount()).toArray());
     }
@@ -49,11 +55,23 @@ public final class DirectoryFreshness {
         return loop.platform.nanos() - shardsTrustedUntil.get(shard) <= 0;
     }
 
+    /** Whether the majority of any of this node's shards has. Without that it shows nothing of any tenant. */
+    boolean isVouchedFor() {
+        return loop.platform.nanos() - vouchedUntil <= 0;
+    }
+
     /** Why the copy cannot be trusted, or null if it can. From any thread, which may wake before the loop does. */
     @Nullable
     String trouble() {
         if (retired) {
             return "this node's key is retired; it has been removed, or needs `hawser keys enrol`";
+        }
+        if (!loop.directory.hasReachedPin()) {
+            return "this node's copy of the directory has not reached entry " + loop.directory.pinned().index()
+                    + ", which its keys/trust names";
+        }
+        if (enrolledUnawares) {
+            return "this node has been enrolled again, and has yet to hear what was retired with its old key";
         }
         if (!shards.anyRecovered() && starting != null) {
             return starting;
@@ -69,6 +87,7 @@ public final class DirectoryFreshness {
     void review() {
         retired = flusher.signer().keyCertificate().rank() < Math.max(knownKeyFloor,
                 loop.directory.keyFloor(loop.self()));
+        enrolledUnawares = skipsAKey(flusher.signer().keyCertificate().rank());
         if (!shards.anyRecovered() && starting != null) {
             boolean level = shards.all().isEmpty() && hasPeers() && !isBehindPeers();
             starting = level ? null : explain("serves none of its shards yet", "is still catching up on the directory");
@@ -76,9 +95,17 @@ public final class DirectoryFreshness {
         renewTrust(loop.now());
     }
 
+    /** A revocation does not wait for its node to hear. The key that ends it is not the next by an older copy. */
+    private boolean skipsAKey(long rank) {
+        Topology topology = loop.directory.topology();
+        return topology.hasNode(loop.self()) && rank > topology.node(loop.self()).newestRank() + 1
+                && KeyRank.epoch(topology.node(loop.self()).newestRank()) > 0;
+    }
+
     private void renewTrust(long now) {
         long earned = Math.min(trustEarned(), TimeUnit.MILLISECONDS.toNanos(loop.settings.repairGraceMillis()));
-        if (earned > 0) {
+        if (earned > 0 && !shards.all().isEmpty()) {
+            vouchedUntil = now + earned;
             renewShards(now + earned, earned / RENEWALS);
         }
         if (earned > 0 && now + earned - trustedUntil > 0) {

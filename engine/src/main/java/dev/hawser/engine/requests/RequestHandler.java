@@ -67,6 +67,10 @@ public final class RequestHandler {
         return freshness.trouble() == null;
     }
 
+    public boolean mayShowTenants() {
+        return isCurrent() && freshness.isVouchedFor();
+    }
+
     public void handle(Request request, Reservation reservation, Consumer<Reply> client) {
         Consumer<Reply> reply = new Answer(client);
         try {
@@ -130,6 +134,11 @@ public final class RequestHandler {
         Tenant tenant = name == null ? null : directory.tenant(name);
         if (!allows(credential, request)) {
             reply.accept(FORBIDDEN);
+        } else if (name != null && !freshness.isVouchedFor()
+                && (credential.allTenants() || request instanceof Request.Locate)) {
+            // On one peer's word the key may be a revoked one, so it is not told which tenants exist. A key that
+            // names its tenants learns nothing from being sent on to their shards.
+            reply.accept(new Reply.Failure(ErrorCode.MISROUTED, "this node serves no shard", 0, version));
         } else if (name != null && tenant == null) {
             retryAfterDirectorySync(request, reservation, waited, FORBIDDEN, reply);
         } else {

@@ -11,6 +11,7 @@ import dev.hawser.files.OwnerOnly;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder that makes a process one node of one cluster: its configuration, the genesis and its keys. The data folder
@@ -43,15 +45,17 @@ public record Bundle(Path folder) {
      * Makes a node's keys and writes its bundle into a folder that holds none.
      *
      * @param topology the cluster as it stands, for the seeds and for what the node trusts at first
+     * @param pin the directory's position at that topology, or null below the second level
      * @param settings add to or replace the usual lines of its configuration; by default it listens where others dial
      */
-    public static Bundle create(Path folder, Genesis genesis, Topology topology, Authority authority, NodeSpec node,
-            Map<String, String> settings) throws IOException {
-        return create(folder, genesis.cluster(), genesis.encode(), topology,
+    public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable Position pin,
+            Authority authority, NodeSpec node, Map<String, String> settings) throws IOException {
+        return create(folder, genesis.cluster(), genesis.encode(), topology, pin,
                 FirstKeys.issue(genesis.cluster(), authority, node), node, settings);
     }
 
-    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, FirstKeys keys, NodeSpec node,
+    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, @Nullable Position pin,
+            FirstKeys keys, NodeSpec node,
             Map<String, String> settings) throws IOException {
         Bundle bundle = new Bundle(folder);
         if (Files.exists(bundle.keys())) {
@@ -61,7 +65,7 @@ public record Bundle(Path folder) {
         OwnerOnly.createFolders(bundle.keys());
         OwnerOnly.tighten(folder);
         KeyRing.save(bundle.keys(), keys.secrets(), keys.issued());
-        KnownTrust.save(bundle.keys(), KnownTrust.Facts.of(topology));
+        KnownTrust.save(bundle.keys(), KnownTrust.Facts.of(topology), pin);
         PrivateFiles.replace(bundle.genesisFile(), genesis);
         PrivateFiles.replace(bundle.config(), config);
         NodeConfig.load(bundle.config());

@@ -64,7 +64,7 @@ public final class ClusterFounder {
             bundles = nodes.parallelStream().map(node -> {
                 try {
                     Bundle bundle = Bundle.create(bundleFolder(out, node.id()), genesis.cluster(), encoded,
-                            genesis.topology(), keys.get(node.id() - 1), node, settings.apply(node));
+                            genesis.topology(), null, keys.get(node.id() - 1), node, settings.apply(node));
                     if (genesis.voters(Shards.DIRECTORY).contains(node.id())) {
                         PrivateFiles.replace(bundle.firstOrder(), firstOrder);
                     }

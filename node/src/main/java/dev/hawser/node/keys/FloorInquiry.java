@@ -93,10 +93,10 @@ public final class FloorInquiry implements AutoCloseable, NodeConnection.Listene
 
     /** The node's floor by a proof that follows from its own copy of the directory, or 0 if the proof does not hold, or the copy is too old to tell. */
     public static long provenFloor(Directory directory, KnownTrust trust, int node, Reply.RoutesProof proof) {
-        Topology topology = directory.topology();
-        if (trust.isAheadOf(topology, node)) {
+        if (trust.isAheadOf(directory, node)) {
             return 0;
         }
+        Topology topology = directory.topology();
         try {
             return ProvenRetirements.advance(directory.cluster(), directory.genesis().encode(),
                     topology.retirements(directory.version()), RoutesProof.decode(proof.proof())).keyFloor(node);

@@ -3,10 +3,12 @@ package dev.hawser.node.keys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.Trust;
@@ -15,9 +17,12 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which authorities and keys a node accepts. It only ever moves forward, and is kept in the bundle, so that an emptied
@@ -56,29 +61,37 @@ public final class KnownTrust {
     private final Object saving = new Object();
     private volatile Facts facts;
     private volatile Facts saved;
+    private volatile @Nullable Position pin;
+    private volatile @Nullable Position savedPin;
 
     public KnownTrust(Path folder, Hash cluster) throws IOException {
         this.folder = folder;
         SettingsFile file = new SettingsFile(folder.resolve(FILE), "trust file",
-                List.of("authority", "authority-floor", "key-floor", "directory-generation"));
+                List.of("authority", "authority-floor", "key-floor", "directory-generation", "directory-position"));
         List<X509Certificate> authorities = file.atLeastOne("authority", SettingsFile::certificate);
         Map<Integer, Long> floors = new TreeMap<>();
         file.all("key-floor", KnownTrust::floor).forEach(floor -> floors.put(floor.getKey(), floor.getValue()));
         facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors,
                 file.optional("directory-generation", Integer::parseUnsignedInt, 0));
         saved = facts;
+        pin = file.<Optional<Position>>optional("directory-position", text -> Optional.of(position(text)),
+                Optional.empty()).orElse(null);
+        savedPin = pin;
         peers = new Trust(cluster.toString(), Set.of(Identity.Role.NODE), this::inForce);
         // No certificate grants anything on the client port, so profiles outlive the authority that issued them.
         // Nodes connect there too, to pass requests on.
         clients = new Trust(cluster.toString(), Set.of(Identity.Role.values()), () -> facts.authorities());
     }
 
-    public static void save(Path folder, Facts facts) throws IOException {
+    public static void save(Path folder, Facts facts, @Nullable Position pin) throws IOException {
         StringBuilder text = new StringBuilder("# What this node has learned from the directory. The node edits it.\n");
         facts.authorities().forEach(ca -> text.append("authority = ").append(SettingsFile.encode(ca)).append('\n'));
         text.append("authority-floor = ").append(facts.authorityFloor()).append('\n');
         if (facts.directoryGeneration() > 0) {
             text.append("directory-generation = ").append(facts.directoryGeneration()).append('\n');
+        }
+        if (pin != null) {
+            text.append("directory-position = " + pin.term() + " " + pin.index() + " " + pin.hash() + "\n");
         }
         facts.floors().forEach((node, floor) -> text.append("key-floor = " + node + " " + floor + "\n"));
         PrivateFiles.replace(folder.resolve(FILE), text.toString());
@@ -96,6 +109,18 @@ public final class KnownTrust {
         return facts;
     }
 
+    /** A position in the directory's log that any true copy reaches. Bundles of earlier releases have none. */
+    public Optional<Position> pinned() {
+        return Optional.ofNullable(pin);
+    }
+
+    /** Returns whether it is further on than the last. Follow it with {@link #persist}. */
+    public synchronized boolean pin(Position position) {
+        boolean further = position.index() > pinned().map(Position::index).orElse(0L);
+        pin = further ? position : pin;
+        return further;
+    }
+
     /** The lowest key rank that a node may still use. */
     public long keyFloor(int node) {
         Facts known = facts;
@@ -106,9 +131,12 @@ public final class KnownTrust {
      * Whether a copy of the directory still honours signers that this node knows to be retired or replaced, as on a new
      * or emptied disk. They could prove anything to it. The node may hear of its own floor before its copy does.
      */
-    public boolean isAheadOf(Topology copy, int self) {
+    public boolean isAheadOf(Directory directory, int self) {
         Facts known = facts;
-        return copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()
+        long version = directory.version();
+        Topology copy = directory.topology();
+        return version < pinned().map(Position::index).orElse(0L)
+                || copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()
                 || copy.authorityFloor() < known.authorityFloor()
                 || known.floors().entrySet().stream().anyMatch(floor -> floor.getKey() != self
                         && copy.hasNode(floor.getKey()) && copy.node(floor.getKey()).keyFloor() < floor.getValue());
@@ -130,16 +158,18 @@ public final class KnownTrust {
     }
 
     public boolean persisted() {
-        return facts.equals(saved);
+        return facts.equals(saved) && Objects.equals(pin, savedPin);
     }
 
     /** Waits for the disk if there is anything to write. */
     public void persist() throws IOException {
         synchronized (saving) {
             Facts known = facts;
-            if (!known.equals(saved)) {
-                save(folder, known);
+            Position position = pin;
+            if (!persisted()) {
+                save(folder, known, position);
                 saved = known;
+                savedPin = position;
             }
         }
     }
@@ -147,6 +177,14 @@ public final class KnownTrust {
     private List<X509Certificate> inForce() {
         Facts known = facts;
         return known.authorities().stream().skip(known.authorityFloor()).toList().reversed();
+    }
+
+    private static Position position(String value) {
+        if (!value.matches("[0-9]+ [0-9]+ [0-9a-f]{64}")) {
+            throw new IllegalArgumentException("expected a term, an index and a hash");
+        }
+        List<String> parts = List.of(value.split(" ", -1));
+        return new Position(Long.parseLong(parts.get(0)), Long.parseLong(parts.get(1)), Hash.parse(parts.get(2)));
     }
 
     private static Map.Entry<Integer, Long> floor(String value) {

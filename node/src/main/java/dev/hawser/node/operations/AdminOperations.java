@@ -12,6 +12,7 @@ import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.records.Change;
@@ -67,7 +68,9 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.VERSION,
                 (_, _) -> result(out -> out.number(admin.directory.version())));
         operations.registerForAdmins(AdminClient.MARK,
-                (_, _) -> result(DirectoryMark.of(node.config().node(), admin.view())::write));
+                (_, call) -> admin.mark(call.body().length > 0));
+        operations.registerForAdmins(AdminClient.POSITION,
+                (_, call) -> admin.position(WireReader.whole(call.body(), WireReader::number)));
         operations.registerForAdmins(AdminClient.OUTCOME,
                 (_, call) -> admin.outcome(WireReader.whole(call.body(), Id128::read)));
         operations.registerForAdmins(AdminClient.GENESIS,
@@ -117,6 +120,25 @@ public final class AdminOperations {
         return level > directory.build().newestLevel()
                 ? Reply.Failure.of(ErrorCode.BAD_REQUEST, "it knows levels up to " + directory.build().newestLevel())
                 : result(engine.signer().seal(Change.RaiseLevel.digest(directory.cluster(), order, level))::write);
+    }
+
+    private Reply mark(boolean onlyIfStored) {
+        DirectoryView view = view();
+        int self = node.config().node();
+        return onlyIfStored && !engine.failureDetector().hasSyncedDirectory(self, view.version())
+                ? Reply.Failure.of(ErrorCode.BEHIND, "this node has yet to store its copy of the directory")
+                : result(DirectoryMark.of(self, view)::write);
+    }
+
+    /** Below the second level it refuses as a release without this operation does. */
+    private Reply position(long index) {
+        if (directory.version() >= index && directory.level() < Build.SECOND_LEVEL) {
+            return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster is at the first level");
+        }
+        Store.Slot slot = directory.version() < index ? null : engine.store().slot(Shards.DIRECTORY, index);
+        return slot == null
+                ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
+                : result(slot.position()::write);
     }
 
     private DirectoryView view() {

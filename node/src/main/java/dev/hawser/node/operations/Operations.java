@@ -86,7 +86,7 @@ public final class Operations {
     public Handler onceCurrent(Handler handler) {
         return (credential, call) -> {
             if (!directoryIsCurrent.getAsBoolean()) {
-                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting, or is cut off");
+                return Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is starting, is cut off, or has no shards");
             }
             // It may have caught up since the call was let in.
             return directory.authenticate(call.key()) == null ? UNAUTHENTICATED : handler.call(credential, call);

@@ -40,6 +40,9 @@ final class Isolation extends Check {
 
     @Override
     public void asked(Call call) {
+        if (call.request instanceof Request.Keyless) {
+            return;
+        }
         String key = call.request.key();
         if (history.directory().authenticate(key) == null && world.machines().stream().allMatch(this::isUpToDate)) {
             revokedEverywhere.add(key);

@@ -80,7 +80,11 @@ public final class Boot implements Platform {
                 LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
         store = opened;
         world.tell(watcher -> watcher.opened(this, opened));
-        engine = new Engine(world.shape.settings(node()), machine.signer, new Directory(world.keys.genesis()), opened,
+        Directory directory = new Directory(world.keys.genesis());
+        if (machine.pin != null) {
+            directory.pin(machine.pin);
+        }
+        engine = new Engine(world.shape.settings(node()), machine.signer, directory, opened,
                 this, machine.firstBoot);
         wake();
     }
@@ -270,6 +274,7 @@ public final class Boot implements Platform {
         Directory directory = engine().directory();
         world.trace(() -> this + " has directory version " + directory.version());
         directory.topology().nodes().forEach(each -> machine.knownFloors.merge(each.id(), each.keyFloor(), Math::max));
+        machine.pin = directory.pinned();
         IssuedKey issued = engine().issuedKey();
         if (issued != null && issued.rank() > machine.signer.keyCertificate().rank()) {
             // The bundle is written on another thread, and perhaps to another disk.

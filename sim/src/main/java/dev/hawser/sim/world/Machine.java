@@ -2,6 +2,7 @@ package dev.hawser.sim.world;
 
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
@@ -26,6 +27,9 @@ public final class Machine {
     /** The key floors in the bundle, which an old disk does not take back. */
     final Map<Integer, Long> knownFloors = new HashMap<>();
     Supplier<MachineLoad> load = () -> new MachineLoad(1, 0.9, 0);
+    /** The position of the directory that the bundle pins. */
+    @Nullable
+    Position pin;
     Signer signer;
     boolean firstBoot;
 
@@ -55,6 +59,10 @@ public final class Machine {
     /** The running process, or null. */
     public @Nullable Boot boot() {
         return boot;
+    }
+
+    public @Nullable Position pin() {
+        return pin;
     }
 
     public Signer signer() {

@@ -70,6 +70,7 @@ public final class World {
     public Machine addTwin(Machine original) {
         Machine twin = new Machine(this, original.signer, true);
         twin.knownFloors.putAll(original.knownFloors);
+        twin.pin = original.pin;
         original.markBehind();
         machines.add(twin);
         return twin;

@@ -209,12 +209,12 @@ class CutOffTest {
         Stage.play(1, shape(11), s -> {
             Machine spare = s.nodes.stream().filter(node -> s.replica(node) == null
                     && node.boot().engine().replica(Shards.DIRECTORY) == null).findAny().orElseThrow();
-            Request locate = new Request.Locate(s.key, Stage.TENANT);
-            assertInstanceOf(Reply.Located.class, s.ask(spare, locate));
+            Request confirm = new Request.Confirm(0);
+            assertInstanceOf(Reply.Confirmation.class, s.ask(spare, confirm));
             int peer = spare.boot().engine().directory().peersOf(spare.node).keySet().iterator().next();
             s.isolate(spare, s.world.machine(peer));
             s.run(2 * GRACE);
-            assertRefused(s.ask(spare, locate), ErrorCode.UNAVAILABLE);
+            assertRefused(s.ask(spare, confirm), ErrorCode.UNAVAILABLE);
         });
     }
 

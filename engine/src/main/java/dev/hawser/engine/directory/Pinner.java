@@ -1,0 +1,57 @@
+package dev.hawser.engine.directory;
+
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.engine.liveness.FailureDetector;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Position;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the directory's {@linkplain Directory#pin pin} past each change of who may sign for it. The pin outlives the data
+ * folder, so it goes only where peers could lead an emptied node: to a position that most of them have stored.
+ */
+final class Pinner {
+    private record Signers(List<NodeEntry> nodes, int generation) {
+        static Signers of(Topology topology) {
+            return new Signers(topology.nodes(), topology.placement(Shards.DIRECTORY).settled());
+        }
+    }
+
+    private final Loop loop;
+    private final FailureDetector failureDetector;
+    private Signers covered;
+    private @Nullable Position next;
+
+    Pinner(Loop loop, FailureDetector failureDetector) {
+        this.loop = loop;
+        this.failureDetector = failureDetector;
+        covered = Signers.of(loop.directory.genesis().topology());
+    }
+
+    void tick() {
+        Directory directory = loop.directory;
+        // A release of the first level refuses a bundle with a pin.
+        if (next == null && directory.level() >= Build.SECOND_LEVEL && directory.hasReachedPin()) {
+            Signers now = Signers.of(directory.topology());
+            next = now.equals(covered) ? null : directory.position();
+            covered = now;
+        }
+        if (next != null && isStored(next.index())) {
+            directory.pin(next);
+            next = null;
+            loop.platform.directoryChanged();
+        }
+    }
+
+    private boolean isStored(long index) {
+        List<Integer> peers = failureDetector.peers(_ -> true);
+        return failureDetector.hasSyncedDirectory(loop.self(), index)
+                && 2 * peers.stream().filter(peer -> failureDetector.hasSyncedDirectory(peer, index)).count() > peers
+                        .size();
+    }
+}

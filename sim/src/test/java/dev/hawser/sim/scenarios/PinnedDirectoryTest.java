@@ -1,0 +1,124 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.protocol.Shards.DIRECTORY;
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.engine.liveness.HeartbeatFormat;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node's copy of the directory is worth when it starts from the genesis, or rests on one peer's word. */
+class PinnedDirectoryTest {
+    private static Message falseHistory(Stage s, int length, List<Signer> majority) {
+        List<Delta> deltas = new ArrayList<>();
+        Position last = Position.origin(s.world.cluster(), DIRECTORY);
+        while (deltas.size() < length) {
+            Entry entry = new Entry(s.world.cluster(), DIRECTORY, 1, last.index() + 1, last.hash(),
+                    new EventBatch(last.index() + 1, 0, new UnsequencedAppend(Id128.ZERO, "", "directory", Id128.ZERO,
+                            List.of(Event.binary("false", "", new byte[1])))));
+            last = entry.position();
+            CheckpointBody body = new CheckpointBody(DIRECTORY, last, 0);
+            deltas.add(new Delta(List.of(entry), new Checkpoint(body,
+                    majority.stream().map(key -> key.seal(body.digest(s.world.cluster()))).toList())));
+        }
+        return new Message.Deltas(deltas);
+    }
+
+    /** The false history ends before the pin, or runs past it. The check of P2 fails if any of it is applied. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 60})
+    void aPeerWithAPastMajoritysKeysCannotGiveAnEmptiedNodeAFalseHistory(int length) {
+        Stage.play(s -> {
+            Message lie = falseHistory(s, length, List.of(s.a.signer(), s.b.signer(), s.c.signer()));
+            s.rotate(s.a, s.b, s.c);
+            s.settle();
+            s.run(SECOND);
+            s.e.wipe();
+            Stage.Dam truth = s.dam((_, to, message) -> to == s.e.node && message instanceof Message.Deltas);
+            Stage.Dam asked = s.dam((from, to, message) -> from.node() == s.e.node && to == s.d.node
+                    && message instanceof Message.Pull);
+            s.e.start();
+            s.until("E asks D", () -> !asked.held.isEmpty());
+            s.deliver(s.d, s.e, lie);
+            s.run(SECOND);
+            assertEquals(0, s.e.boot().engine().directory().version());
+            assertRefused(s.ask(s.e, new Request.Confirm(0)), ErrorCode.UNAVAILABLE);
+
+            truth.remove();
+            s.until("E has the true history, while D goes on lying", () -> {
+                if (!asked.held.isEmpty()) {
+                    asked.held.clear();
+                    s.deliver(s.d, s.e, lie);
+                }
+                return s.e.boot().engine().directory().version() == s.world.history.directory().version();
+            });
+        });
+    }
+
+    @Test
+    void aNodeWithNoShardsShowsARevokedKeyNoTenantOnOnePeersWord() {
+        Stage.play(1, Shape.plain(11, 5, 1), s -> {
+            Machine spare = s.nodes.stream().filter(node -> s.replica(node) == null
+                    && node.boot().engine().replica(DIRECTORY) == null).findAny().orElseThrow();
+            Machine liar = s.world
+                    .machine(spare.boot().engine().directory().peersOf(spare.node).keySet().iterator().next());
+            byte[] allIsWell = liar.boot().engine().failureDetector().heartbeat(spare.node, HeartbeatFormat.VERSION_3);
+            String key = s.world.keys.adminKey();
+            s.isolate(spare);
+            s.operator.revokeCredential(key);
+            for (int i = 0; i < 40 * SECOND / (50 * MILLI); i++) {
+                spare.boot().engine().failureDetector().heard(Stage.peer(liar.signer()), ByteBuffer.wrap(allIsWell),
+                        HeartbeatFormat.VERSION_3);
+                s.run(50 * MILLI);
+            }
+            Reply aboutNobody = s.ask(spare, new Request.Locate(key, "nobody"));
+            assertRefused(aboutNobody, ErrorCode.MISROUTED, ErrorCode.UNAVAILABLE);
+            assertEquals(aboutNobody, s.ask(spare, new Request.Locate(key, Stage.TENANT)));
+            assertEquals(aboutNobody,
+                    s.ask(spare, new Request.Read(key, Stage.TENANT, Stage.STREAM, 0, 1, false, null)));
+            assertFalse(spare.boot().engine().mayShowTenants());
+            assertInstanceOf(Reply.RoutesProof.class, s.ask(spare, new Request.ProveRoutes(0)));
+        });
+    }
+
+    @Test
+    void aNodeThatIsEnrolledAgainServesNothingUntilItHasHeardOfItsRevocation() {
+        Stage.play(s -> {
+            String token = s.commit().token();
+            s.settle();
+            s.isolate(s.e);
+            s.operator.revokeKey(s.e);
+            s.until("it is revoked", s.operator::isIdle);
+            s.operator.reenrol(s.e);
+            s.run(200 * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            s.network.heal();
+            s.read(s.e, token);
+        });
+    }
+}
