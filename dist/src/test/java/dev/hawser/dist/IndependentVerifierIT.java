@@ -125,6 +125,14 @@ class IndependentVerifierIT {
     }
 
     @Test
+    void theSecondReleasesProofsVerify() throws Exception {
+        String stored = "'" + Path.of("../compat/format-2").toRealPath() + "'";
+        assertEquals(5,
+                verify(stored + "/ca.pem", stored + "/*.receipt " + stored + "/globex.export").ok().out().lines()
+                        .filter(line -> line.contains("compat/format-2")).count());
+    }
+
+    @Test
     void aChangeToAnyFieldIsRefused() throws Exception {
         String receipt = Files.readString(dir.resolve("first.json"));
         String[][] edits = {{"receipt-2", "receipt-1"}, {"Zoë", "Zoe"}, {"\"acme\"", "\"acmf\""}, {STREAM, "konto-u"},
