@@ -122,6 +122,10 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
                 throw new ProofException("its map is not the one that the directory signed");
             }
             nextMap = ClusterMap.decode(encoded);
+            // Retired keys can sign anything.
+            ProofException.require(nextMap.shardCount() >= map.shardCount()
+                    && nextMap.seatings().stream().noneMatch(seating -> seating.generations().isEmpty()),
+                    "its map leaves out a shard");
         }
         requireNotOlder(nextMap);
         // Later successions are not taken: only those that led to a signature are confirmed by the directory.

@@ -13,6 +13,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.api.ShardRange;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TenantProof;
@@ -193,6 +194,18 @@ class TrustTest extends ClientFixture {
         assertEquals(5, knowing.advance(signedBy(1, 2, 3)).head.version());
         assertTrue(assertThrows(ProofException.class, () -> knowing.advance(signedBy(1, 2))).getMessage()
                 .contains("retired key of node 1"));
+    }
+
+    @Test
+    void aSignedMapThatLeavesOutAShardIsRefused() {
+        ClusterMap.Seating directory = cluster.map().seatings().get(0);
+        for (List<ClusterMap.Seating> seatings : List.of(List.of(directory),
+                List.of(directory, new ClusterMap.Seating(0, List.of())))) {
+            Reply proof = cluster.prove(new ClusterMap(5, cluster.map().nodes(), seatings), List.of(2, 3), 1);
+            assertTrue(assertThrows(ProofException.class, () -> ProvenRoutes.from(null,
+                    cluster.authority.genesis.cluster(), Retirements.NONE, (Reply.RoutesProof) proof)).getMessage()
+                    .contains("leaves out a shard"));
+        }
     }
 
     private RoutesProof signedBy(Integer... nodes) {
