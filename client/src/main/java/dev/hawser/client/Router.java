@@ -303,6 +303,11 @@ final class Router implements NodeChannel.Observer {
             call.setback = failure;
         }
         int hint = routingTable.isProven() && routingTable.seats(call, failure.tryNode()) ? failure.tryNode() : 0;
+        NodeChannel hinted = routingTable.link(hint);
+        if (failure.code() == ErrorCode.MISROUTED && hinted != null && hinted.inTrouble()) {
+            call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    channel + " sends this client to node " + hint + ", but " + hinted.setback().message());
+        }
         if (failure.code() == ErrorCode.MISROUTED && routingTable.isProven() && (hint == 0 || call.hops > 0)) {
             witnesses.mayBeStale(channel);
         }

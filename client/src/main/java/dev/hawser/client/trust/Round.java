@@ -15,6 +15,9 @@ final class Round {
 
     /** Its times count only while the client runs. */
     static final class Witness {
+        final String address;
+        /** Whose address it is, or 0 if only a seed's. */
+        final int node;
         /** Whether every lease of the round waits for it, and not only those of its own shards. */
         final boolean common;
         long since;
@@ -31,9 +34,17 @@ final class Round {
         Vote vote;
         Reply.@Nullable Failure failure;
 
-        Witness(boolean common, long now) {
+        Witness(String address, int node, boolean common, long now) {
+            this.address = address;
+            this.node = node;
             this.common = common;
             since = now;
+        }
+
+        String trouble() {
+            String name = (node == 0 ? "the node" : "node " + node) + " at " + address;
+            String cause = failure == null ? "it has not answered" : failure.message();
+            return cause.contains(address) ? cause : name + ": " + cause;
         }
     }
 

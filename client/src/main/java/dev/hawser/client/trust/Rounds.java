@@ -45,7 +45,6 @@ public final class Rounds<R extends SignedRoutes<R>> {
     /**
      * To be ended by one call of {@link #confirmed}, {@link #proved} or {@link #failed}.
      *
-     * @param node whose address it is, or 0 if only a seed's
      * @param base what the answer is judged from, and so the version that the question names
      * @param afresh whether it needs a new connection, which refuses only the keys that {@code base} retires
      */
@@ -60,8 +59,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
         UNSEATED, RETIRED_KEY
     }
 
-    /** For a question that belongs to no round. */
-    public static final long NO_ROUND = Long.MIN_VALUE;
+    private static final long NO_ROUND = Long.MIN_VALUE;
     private static final int MAX_SEEDS_ASKED = 8;
     /** A question on a new connection costs both ends a handshake, so it is repeated less often. */
     private static final int STEPS_BETWEEN_HANDSHAKES = 10;
@@ -124,7 +122,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
     public void renew(int shard, IntToLongFunction keyFloor) {
         Round round = now - nextRoundAt() >= 0 ? start() : rounds.get(0);
         if (routes() == null) {
-            round.witnesses.keySet().forEach(seed -> askAgain(round, seed, 0));
+            round.witnesses.values().stream().filter(seed -> !seed.answered).forEach(seed -> askAgain(round, seed));
             return;
         }
         for (List<Integer> voters : map().seating(shard).generations()) {
@@ -132,8 +130,8 @@ public final class Rounds<R extends SignedRoutes<R>> {
             if (hasMajority(round, voters, keyFloor)) {
                 makeContact(round);
             } else {
-                voters.stream().filter(node -> isMember(node) && vote(round, node, keyFloor) == null)
-                        .forEach(node -> askAgain(round, address(node), node));
+                voters.stream().filter(node -> vote(round, node, keyFloor) == null).map(node -> witness(round, node))
+                        .filter(Objects::nonNull).forEach(member -> askAgain(round, member));
             }
         }
     }
@@ -162,32 +160,30 @@ public final class Rounds<R extends SignedRoutes<R>> {
 
     private void join(Round round, int node) {
         if (isMember(node)) {
-            join(round, address(node), node, round.contactAt == Round.NEVER);
+            join(round, map().nodes().get(node - 1).address(), node, round.contactAt == Round.NEVER);
         }
     }
 
     private void join(Round round, String address, int node, boolean common) {
         if (!round.witnesses.containsKey(address)) {
-            round.witnesses.put(address, new Witness(common, awake));
-            ask(round, address, node, isDisputed() && common, false);
+            Witness witness = new Witness(address, node, common, awake);
+            round.witnesses.put(address, witness);
+            ask(round, witness, isDisputed() && common, false);
         }
     }
 
-    private void askAgain(Round round, String address, int node) {
-        Witness witness = Objects.requireNonNull(round.witnesses.get(address));
-        int steps = claims.isApart(address)
-                ? STEPS_BETWEEN_HANDSHAKES
-                : witness.failure == null && witness.vote == null ? 0 : 1;
-        if (!witness.asking && (routes() != null || !witness.answered)
-                && awake - witness.endedAt >= steps * timing.step) {
-            ask(round, address, node, false, false);
+    private void askAgain(Round round, Witness witness) {
+        int steps = witness.failure == null && witness.vote == null ? 0 : 1;
+        long rest = timing.step * (claims.isApart(witness.address) ? STEPS_BETWEEN_HANDSHAKES : steps);
+        if (!witness.asking && awake - witness.endedAt >= rest) {
+            ask(round, witness, false, false);
         }
     }
 
-    private void ask(Round round, String address, int node, boolean forProof, boolean afresh) {
-        Objects.requireNonNull(round.witnesses.get(address)).asking = true;
-        boolean apart = claims.isApart(address);
-        questions.add(new Question<>(round.startedAt, address, node, claims.base(address),
+    private void ask(Round round, Witness witness, boolean forProof, boolean afresh) {
+        witness.asking = true;
+        boolean apart = claims.isApart(witness.address);
+        questions.add(new Question<>(round.startedAt, witness.address, witness.node, claims.base(witness.address),
                 forProof || apart || routes() == null, afresh || apart));
     }
 
@@ -199,7 +195,8 @@ public final class Rounds<R extends SignedRoutes<R>> {
     public void confirmed(Question<R> question, Identity by, Reply.Confirmation confirmation) {
         Round round = roundOf(question);
         if (round != null) {
-            Witness witness = ended(round, question, null);
+            Witness witness = ended(round, question);
+            witness.failure = null;
             witness.vote = new Vote(by.node(), by.rank(), confirmation.provableMap(), bySubject(confirmation.keys()),
                     bySubject(confirmation.generations()));
             witness.queued = true;
@@ -221,9 +218,9 @@ public final class Rounds<R extends SignedRoutes<R>> {
         }
         Round round = roundOf(question);
         if (round != null) {
-            Witness witness = Objects.requireNonNull(round.witnesses.get(question.witness));
+            Witness witness = ended(round, question);
             // Why it would not confirm is still worth telling.
-            ended(round, question, routes() == null || question.afresh ? null : witness.failure);
+            witness.failure = routes() == null || question.afresh ? null : witness.failure;
             witness.answered = true;
             if (news) {
                 makeContact(round);
@@ -240,10 +237,11 @@ public final class Rounds<R extends SignedRoutes<R>> {
     public void failed(Question<R> question, boolean refused, Reply.Failure failure) {
         Round round = roundOf(question);
         if (round != null) {
-            Witness witness = ended(round, question, failure);
+            Witness witness = ended(round, question);
+            witness.failure = failure;
             if (refused && !question.forProof && !witness.answered) {
                 // A node that cannot vouch for its copy of the directory can still prove what the copy holds.
-                ask(round, question.witness, question.node, true, question.afresh);
+                ask(round, witness, true, question.afresh);
             } else {
                 witness.heard |= refused || witness.hadLastCall;
             }
@@ -255,11 +253,10 @@ public final class Rounds<R extends SignedRoutes<R>> {
         return rounds.stream().filter(round -> round.startedAt == question.round).findFirst().orElse(null);
     }
 
-    private Witness ended(Round round, Question<R> question, Reply.@Nullable Failure failure) {
+    private Witness ended(Round round, Question<R> question) {
         Witness witness = Objects.requireNonNull(round.witnesses.get(question.witness));
         witness.asking = false;
         witness.endedAt = awake;
-        witness.failure = failure;
         return witness;
     }
 
@@ -281,7 +278,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
     /** Moves the hearings on, and takes new routes if one is over. To be called every few steps while any is not. */
     public void review() {
         for (Round round : rounds) {
-            round.witnesses.forEach((address, witness) -> review(round, address, witness));
+            round.witnesses.values().forEach(witness -> review(round, witness));
             if (!round.heard && round.contactAt != Round.NEVER
                     && round.witnesses.values().stream().allMatch(witness -> witness.heard || !witness.common)) {
                 round.heard = true;
@@ -293,9 +290,8 @@ public final class Rounds<R extends SignedRoutes<R>> {
         Round heard = rounds.stream().filter(round -> round.heard).findFirst().orElse(null);
         if (heard != null && claims.hasNews()) {
             boolean first = routes() == null;
-            claims.adopt(heard.witnesses.entrySet().stream()
-                    .filter(each -> each.getValue().heard && !each.getValue().answered).map(Map.Entry::getKey).toList(),
-                    seeds);
+            claims.adopt(heard.witnesses.values().stream().filter(witness -> witness.heard && !witness.answered)
+                    .map(witness -> witness.address).toList(), seeds);
             if (first) {
                 // The directory's members are known only now, and the round goes on until it has heard them too.
                 rounds.retainAll(List.of(heard));
@@ -307,10 +303,10 @@ public final class Rounds<R extends SignedRoutes<R>> {
         }
     }
 
-    private void review(Round round, String address, Witness witness) {
+    private void review(Round round, Witness witness) {
         Vote vote = witness.vote;
         if (witness.queued && vote != null && !witness.asking) {
-            if (vote.provableMap() <= map().version() && !claims.isApart(address)) {
+            if (vote.provableMap() <= map().version() && !claims.isApart(witness.address)) {
                 witness.queued = false;
                 witness.answered = true;
             } else if (awake >= nextFetchAt || rounds.stream().noneMatch(each -> each.heard)) {
@@ -318,7 +314,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
                 nextFetchAt = awake + timing.step;
                 witness.queued = false;
                 witness.since = awake;
-                ask(round, address, vote.node(), true, witness.hadLastCall);
+                ask(round, witness, true, witness.hadLastCall);
             }
         }
         witness.heard |= witness.answered;
@@ -328,7 +324,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
         if (!witness.asking && !witness.hadLastCall) {
             // It may have failed while the client was cut off, or on a connection that had died then.
             witness.hadLastCall = true;
-            ask(round, address, 0, false, true);
+            ask(round, witness, false, true);
         } else {
             witness.heard = awake - Math.max(witness.since, round.contactAt) >= timing.hearing;
         }
@@ -399,7 +395,7 @@ public final class Rounds<R extends SignedRoutes<R>> {
     }
 
     private boolean hasHeard(Round round, List<Integer> voters) {
-        return voters.stream().filter(this::isMember).map(node -> round.witnesses.get(address(node)))
+        return voters.stream().filter(this::isMember).map(node -> witness(round, node))
                 .allMatch(witness -> witness != null && witness.heard);
     }
 
@@ -410,14 +406,14 @@ public final class Rounds<R extends SignedRoutes<R>> {
 
     /** A confirmation ends with the key that gave it. */
     private @Nullable Vote vote(Round round, int node, IntToLongFunction keyFloor) {
-        Witness witness = isMember(node) ? round.witnesses.get(address(node)) : null;
+        Witness witness = witness(round, node);
         Vote vote = witness == null ? null : witness.vote;
         return vote != null && vote.node() == node && vote.rank() >= keyFloor.applyAsLong(node) ? vote : null;
     }
 
     /** Why a member did not confirm in the present round, or null. */
     public Reply.@Nullable Failure failure(int node) {
-        Witness witness = rounds.isEmpty() || !isMember(node) ? null : rounds.get(0).witnesses.get(address(node));
+        Witness witness = rounds.isEmpty() ? null : witness(rounds.get(0), node);
         return witness == null ? null : witness.failure;
     }
 
@@ -428,13 +424,11 @@ public final class Rounds<R extends SignedRoutes<R>> {
                     + " are in use, and earlier answers may have been false; connect again with a current profile";
         }
         List<Integer> voters = routes() == null ? List.of() : map().seating(shard).generations().get(0);
-        List<String> needed = voters.stream().filter(this::isMember).map(this::address).toList();
-        String causes = rounds.stream().limit(1).flatMap(round -> round.witnesses.entrySet().stream())
-                .filter(each -> each.getValue().vote == null && (routes() == null || needed.contains(each.getKey())))
-                .map(each -> each.getValue().failure == null
-                        ? each.getKey() + " has not answered"
-                        : each.getValue().failure.message())
-                .collect(Collectors.joining("; "));
+        String causes = rounds.stream().limit(1)
+                .flatMap(round -> routes() == null
+                        ? round.witnesses.values().stream()
+                        : voters.stream().map(node -> witness(round, node)).filter(Objects::nonNull))
+                .filter(witness -> witness.vote == null).map(Witness::trouble).collect(Collectors.joining("; "));
         return (routes() == null
                 ? "no seed node answers with a proof of the routes"
                 : "no majority of the members " + voters + " of "
@@ -454,8 +448,8 @@ public final class Rounds<R extends SignedRoutes<R>> {
         return node >= 1 && node <= map().nodes().size() && map().nodes().get(node - 1).isMember();
     }
 
-    private String address(int node) {
-        return map().nodes().get(node - 1).address();
+    private @Nullable Witness witness(Round round, int node) {
+        return isMember(node) ? round.witnesses.get(map().nodes().get(node - 1).address()) : null;
     }
 
     private static Map<Integer, Long> bySubject(List<Reply.Floor> floors) {

@@ -26,7 +26,7 @@ class RoundsModelTest {
                 for (Honest honest : Honest.values()) {
                     // Forged routes hide the members from a new client whose seeds all lie.
                     if ((start != Start.NEW || layout.equals(HONEST_SEED))
-                            && (LARGE || isSmall(layout, start, honest))) {
+                            && fits(layout, start, honest)) {
                         // Long enough for a busy client's lease to end, and for any client's second round.
                         all.add(new Scenario(layout, start, honest, true, start == Start.BUSY ? 4 : 2));
                         all.add(new Scenario(layout, start, honest, false, start == Start.BUSY ? 4 : 2));
@@ -37,8 +37,11 @@ class RoundsModelTest {
         return all;
     }
 
-    private static boolean isSmall(Layout layout, Start start, Honest honest) {
-        return start == Start.NEW || (honest == Honest.PROMPT && layout.equals(HONEST_SEED));
+    /** A late member of three has too many states for either search. */
+    private static boolean fits(Layout layout, Start start, Honest honest) {
+        return LARGE
+                ? honest != Honest.LATE || !layout.equals(HONEST_MEMBER)
+                : start == Start.NEW || (honest == Honest.PROMPT && layout.equals(HONEST_SEED));
     }
 
     @ParameterizedTest

@@ -54,7 +54,7 @@ final class States {
         } else if (value instanceof Round) {
             return new Round(0);
         }
-        return value instanceof Round.Witness ? new Round.Witness(false, 0) : null;
+        return value instanceof Round.Witness ? new Round.Witness("", 0, false, 0) : null;
     }
 
     static long fingerprint(Object value) {

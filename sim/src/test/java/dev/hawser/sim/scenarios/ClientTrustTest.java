@@ -164,6 +164,36 @@ class ClientTrustTest {
     }
 
     @Test
+    void aPauseOfTheClientUsesUpNoMembersHearing() {
+        Stage.play(stage -> {
+            Applications applications = new Applications(stage.world);
+            Application client = served(stage, applications);
+            retireAMajority(stage, applications, Tactic.REASSURE);
+            client.io.cutOffFrom(Set.copyOf(Stage.ids(stage.d, stage.e)));
+            Invocation call = client.call(stage.newAppend());
+            stage.run(10 * MILLI);
+            client.io.pause();
+            stage.run(1500 * MILLI);
+            client.io.resume();
+            stage.run(50 * MILLI);
+            client.io.cutOffFrom(Set.of());
+            Stage.assertRefused(outcome(stage, call), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    @Test
+    void aClientThatCannotReachTheLeaderIsToldWhichNodeThatIs() {
+        Stage.play(stage -> {
+            Application client = served(stage, new Applications(stage.world));
+            client.io.cutOffFrom(Set.of(stage.a.node));
+            stage.run(OUTLAST);
+            String why = assertInstanceOf(Reply.Failure.class, outcome(stage, client.call(stage.newAppend())))
+                    .message();
+            assertTrue(why.contains("node " + stage.a.node + " at "), why);
+        });
+    }
+
+    @Test
     void aMembersAnswerFromBeforeAPauseDoesNotEndItsHearing() {
         Stage.play(stage -> {
             Applications applications = new Applications(stage.world);
