@@ -102,7 +102,7 @@ honest ones. A root could list each shard's generation and refuse both, but ever
 And once a thief has revoked the owner's key, the owner is a stranger until a signature has been checked, which a flood can
 delay; but that thief is using the authority, and could take the cluster.
 
-**Found by reading.** The first is not fixed, and is under "Known gaps".
+**Found by reading.** The first, and the end of the second, were [fixed later](retired-majorities.md#the-pin).
 
 - The same empty node takes *deltas* from the genesis on. A current peer with a past majority's keys can fork its copy, and
   with a retired authority can put orders in the fork, even that node's removal. Floors do not stop it, since genuine orders
