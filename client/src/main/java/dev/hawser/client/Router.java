@@ -282,9 +282,10 @@ final class Router implements NodeChannel.Observer {
         if (!call.attemptEnded(channel, unknown)) {
             return;
         }
-        if (failure.code() == ErrorCode.OVERLOADED && failure.version() > 0 && call.pinned == 0 && !call.probe) {
+        if (failure.isBurst() && call.pinned == 0 && !call.probe) {
             // The node says that this is a burst, so the same one is asked again.
             call.setback = failure;
+            call.hint = channel.node();
             retries.found(call);
             retries.pause(call);
             return;

@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -102,6 +104,15 @@ class OutcomeTest extends ClientFixture {
         hurried();
         assertFails(ErrorCode.OVERLOADED, () -> client.append("t", "s", event("a")));
         assertEquals(List.of(1), cluster.got(Request.Append.class));
+    }
+
+    @Test
+    void aBurstIsRetriedAtTheSameNodeUntilTheDeadline() {
+        onAppend((node, request) -> Reply.Failure.burst("no room"));
+        assertFalse(
+                assertFails(ErrorCode.OVERLOADED, () -> hurried().append("t", "s", event("a"))).failure().isBurst());
+        assertTrue(cluster.got(Request.Append.class).size() > 1);
+        assertEquals(Set.of(1), Set.copyOf(cluster.got(Request.Append.class)));
     }
 
     @Test

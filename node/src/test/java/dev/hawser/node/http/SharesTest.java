@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -85,6 +86,24 @@ class SharesTest {
         long served = replies.stream().map(CompletableFuture::join).filter(reply -> !isOverloaded(reply))
                 .map(reply -> assertInstanceOf(Reply.Result.class, reply)).count();
         assertTrue(served > 0 && served < 80, served + " were served");
+    }
+
+    @Test
+    void anAppendThatFindsNoRoomIsRetriedForItsCaller() {
+        List<Pool> pools = cluster.nodes.nodes().stream().map(each -> each.pools().get(Resource.APPENDS)).toList();
+        List<Supplier<Boolean>> appends = List.of(
+                () -> cluster.nodes.admin().append("hog", "burst", List.of(Event.json("java", "", "1"))).written() == 1,
+                () -> cluster.post(1, hog, "/v1/tenants/hog/streams/burst/events", "{\"events\":[{\"data\":1}]}")
+                        .status() == 201);
+        for (Supplier<Boolean> append : appends) {
+            cluster.nodes.nodes().forEach(each -> fill(each, Resource.APPENDS, 1000));
+            long before = pools.stream().mapToLong(Pool::refusals).sum();
+            CompletableFuture<Boolean> written = CompletableFuture.supplyAsync(append,
+                    task -> new Thread(task).start());
+            until("it has been sent again", () -> pools.stream().mapToLong(Pool::refusals).sum() > before + 1);
+            held.forEach(Reservation::close);
+            assertTrue(written.join());
+        }
     }
 
     @Test
@@ -162,8 +181,12 @@ class SharesTest {
 
     /** Takes the hog's whole share, as its other requests would. */
     private void fill(Resource resource, long each) {
+        fill(node, resource, each);
+    }
+
+    private void fill(Node at, Resource resource, long each) {
         do {
-            held.add(node.pools().open(Payer.tenant("hog")));
+            held.add(at.pools().open(Payer.tenant("hog")));
         } while (held.getLast().add(resource, each));
     }
 
