@@ -139,6 +139,7 @@ public final class Log {
     }
 
     private void doChores() throws IOException {
+        segments.tick();
         files.durableMark.advance(files.identity, queue.synced());
         state.checkSpace();
     }

@@ -18,12 +18,10 @@ final class SegmentWriter {
     private final Disk disk;
     private final DiskState state;
     private final int segmentBytes;
-    private final int zeroAheadBytes;
+    private final ZerosAhead zerosAhead;
     private final ByteBuffer zeros;
     private final ByteBuffer labelBlock;
     private @Nullable Open open;
-    /** A moving average of the groups' sizes. */
-    private long usualBytes;
     private volatile long rollAt;
 
     /** The segment being written. */
@@ -45,7 +43,7 @@ final class SegmentWriter {
         this.disk = files.disk;
         this.state = state;
         segmentBytes = settings.segmentBytes();
-        zeroAheadBytes = Math.min(settings.groupBytes(), 64 * disk.blockBytes());
+        zerosAhead = new ZerosAhead(settings, disk.blockBytes());
         zeros = disk.allocate(ZERO_BLOCKS * disk.blockBytes());
         labelBlock = disk.allocate(disk.blockBytes());
     }
@@ -63,11 +61,9 @@ final class SegmentWriter {
         long offset = files.offset(open.segment, group.start());
         long length = group.end() - group.start();
         long end = offset + length;
-        usualBytes += (length - usualBytes) / 16;
-        // A sync of new blocks also syncs the file system's journal. While writes are small, one therefore takes zeros
-        // along, and the next land on blocks that exist. Among large writes the zeros would cost more than they save.
-        if (end > open.filledTo && Math.max(length, usualBytes) <= zeroAheadBytes / 8 && !state.isShortOfSpace()) {
-            for (long to = Math.min(end + zeroAheadBytes, open.segment.fileBytes()); end < to;) {
+        long ahead = zerosAhead.after(length);
+        if (end > open.filledTo && !state.isShortOfSpace()) {
+            for (long to = Math.min(end + ahead, open.segment.fileBytes()); end < to;) {
                 int piece = (int) Math.min(to - end, zeros.capacity());
                 bytes.add(zeros.slice(0, piece));
                 end += piece;
@@ -75,6 +71,10 @@ final class SegmentWriter {
         }
         open.output.write(offset, bytes.toArray(ByteBuffer[]::new));
         open.filledTo = Math.max(open.filledTo, end);
+    }
+
+    void tick() {
+        zerosAhead.tick();
     }
 
     void sync() throws IOException {
