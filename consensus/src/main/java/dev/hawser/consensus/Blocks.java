@@ -34,7 +34,7 @@ public final class Blocks {
 
     private final Host host;
     private final IntFunction<@Nullable Replica> replicas;
-    private final Map<List<Integer>, MemberSet> sets = new LinkedHashMap<>();
+    private final Map<List<List<Integer>>, MemberSet> sets = new LinkedHashMap<>();
     /** By root, oldest first. */
     private final LinkedHashMap<Hash, HeldBlock> held = new LinkedHashMap<>();
     /** By sender and root, oldest first. */
@@ -49,10 +49,9 @@ public final class Blocks {
 
     MemberSet setOf(Configuration configuration) {
         List<Integer> others = configuration.members().stream().map(Configuration.Member::node)
-                .filter(node -> node != host.self())
-                .sorted().toList();
-        return sets.computeIfAbsent(others,
-                _ -> new MemberSet(this, others.stream().mapToInt(Integer::intValue).toArray()));
+                .filter(node -> node != host.self()).sorted().toList();
+        List<Integer> listeners = others.stream().filter(node -> !MemberSet.isCopying(configuration, node)).toList();
+        return sets.computeIfAbsent(List.of(others, listeners), _ -> new MemberSet(this, others, listeners));
     }
 
     /** Whether {@link #sendAcks} has any to send. */
@@ -64,7 +63,7 @@ public final class Blocks {
     public void sendAcks() {
         for (HeldBlock block : unacked) {
             Message.BlockAck ack = block.ack();
-            for (int node : ack == null ? new int[0] : Objects.requireNonNull(block.members()).others) {
+            for (int node : ack == null ? new int[0] : Objects.requireNonNull(block.members()).listeners) {
                 host.send(node, Objects.requireNonNull(ack));
             }
         }

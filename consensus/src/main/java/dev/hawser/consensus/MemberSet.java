@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,14 +16,23 @@ final class MemberSet {
 
     /** Without this node. */
     final int[] others;
+    /** Those of them that have a use for acks. On a small machine a packet costs more than copying ten entries. */
+    final int[] listeners;
     private final Blocks blocks;
     private List<Entry> entries = new ArrayList<>();
     private List<Leader> makers = new ArrayList<>();
     private int bytes;
 
-    MemberSet(Blocks blocks, int[] others) {
+    MemberSet(Blocks blocks, List<Integer> others, List<Integer> listeners) {
         this.blocks = blocks;
-        this.others = others;
+        this.others = others.stream().mapToInt(Integer::intValue).toArray();
+        this.listeners = listeners.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    /** Whether the node is a learner that has yet to come near enough to be seated, or a stranger. */
+    static boolean isCopying(Configuration configuration, int node) {
+        Configuration.Member member = configuration.member(node);
+        return member == null || (member.incarnationId() == 0 && !configuration.isVoter(node));
     }
 
     int seatOf(int node) {

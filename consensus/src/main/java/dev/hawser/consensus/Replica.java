@@ -323,9 +323,13 @@ public final class Replica {
         if (ackOwed) {
             ackOwed = false;
             Ack ack = ack(-1, false, 0);
-            broadcast(ack);
+            // Nobody else has a use for the ack of a learner that is still copying.
+            boolean copying = MemberSet.isCopying(log.configuration(), host.self());
+            if (!copying) {
+                broadcast(ack);
+            }
             // A replica far behind has yet to read the configuration that names its leader.
-            if (leader != 0 && !ackTracker.isMember(leader)) {
+            if (leader != 0 && (copying || !ackTracker.isMember(leader))) {
                 host.send(leader, ack);
             }
         }
