@@ -90,6 +90,9 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Starts making all writes so far durable, and returns the ticket that {@link #synced()} will then reach. */
     long flush();
 
+    /** Until this is called, background jobs run as fast as they can. */
+    void paceWith(Pacer pacer);
+
     /** Call about once a second. It records idle shards' commits, looks at the free space, and paces the scrub. */
     void tick();
 

@@ -8,6 +8,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Run;
@@ -139,7 +140,7 @@ public final class Repairs {
             return;
         }
         serving++;
-        loop.<@Nullable SealedBatch>offload(() -> read(shard, index, asRun), batch -> {
+        loop.<@Nullable SealedBatch>offload(Urgency.REDUNDANCY, () -> read(shard, index, asRun), batch -> {
             serving--;
             if (batch != null) {
                 flusher.send(from, new Message.RepairResponse(shard, batch));
@@ -164,7 +165,7 @@ public final class Repairs {
             return;
         }
         checking++;
-        loop.offload(() -> leaderOf(batch), leader -> {
+        loop.offload(Urgency.REDUNDANCY, () -> leaderOf(batch), leader -> {
             checking--;
             if (leader == 0) {
                 return;

@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Pacer;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
 import java.util.ArrayDeque;
@@ -206,6 +207,11 @@ public final class WatchedStore implements Store {
     @Override
     public void addDirectoryRecord(byte[] directoryRecord) {
         store.addDirectoryRecord(directoryRecord);
+    }
+
+    @Override
+    public void paceWith(Pacer pacer) {
+        store.paceWith(pacer);
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +73,7 @@ public final class Indexer {
     }
 
     /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
-    public boolean persistStep(long synced, BooleanSupplier mayStep) throws IOException {
+    public boolean persistStep(long synced) throws IOException {
         if (manifestIsStale && covered != null) {
             Manifest manifest = new Manifest(covered, files.layouts(), log.inventory(covered.address()));
             manifest.save(disk, log.identity());
@@ -84,7 +83,7 @@ public final class Indexer {
             return true;
         }
         Frozen oldest = frozen.peek();
-        if (oldest == null || (oldest.image != null && oldest.image.address() > synced) || !mayStep.getAsBoolean()) {
+        if (oldest == null || (oldest.image != null && oldest.image.address() > synced)) {
             return false;
         }
         writing = true;
@@ -98,8 +97,8 @@ public final class Indexer {
     }
 
     /** Returns whether it did anything. */
-    public boolean mergeStep(BooleanSupplier mayStep) throws IOException {
-        if (!files.planMerges(mayBeLive) || !mayStep.getAsBoolean()) {
+    public boolean mergeStep() throws IOException {
+        if (!files.planMerges(mayBeLive)) {
             return false;
         }
         if (files.stepMerge()) {
@@ -107,6 +106,10 @@ public final class Indexer {
             files.deleteAllBut(manifestTables);
         }
         return true;
+    }
+
+    public boolean mergesAreLate() {
+        return files.mergesAreLate();
     }
 
     public void close() throws IOException {

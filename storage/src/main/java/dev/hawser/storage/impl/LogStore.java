@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Pacer;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreReads;
@@ -166,6 +167,11 @@ public final class LogStore implements Store {
     @Override
     public long flush() {
         return log.flush();
+    }
+
+    @Override
+    public void paceWith(Pacer pacer) {
+        background.paceWith(pacer);
     }
 
     @Override

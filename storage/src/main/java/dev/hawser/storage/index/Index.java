@@ -66,6 +66,11 @@ public final class Index {
         }
     }
 
+    /** Whether a second memtable waits for its file. A third would hold writes back. */
+    public boolean isLate() {
+        return view.memtables.size() > 2;
+    }
+
     /** The memory of memtables that should already be in files. */
     public long overdueBytes() {
         return Math.max(0L, view.memtables.size() - 3) * memtableRows * Memtable.BYTES_PER_ROW;

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,14 @@ public final class IndexFiles {
             }
         }
         return !merges.isEmpty();
+    }
+
+    /** Whether a level has filled again while it waits to be merged. Each file that is left slows every lookup. */
+    public boolean mergesAreLate() {
+        List<IndexTable> tables = index.tables();
+        int run = 2 * mergeWidth;
+        return IntStream.rangeClosed(0, tables.size() - run)
+                .anyMatch(at -> tables.get(at).layout.level() == tables.get(at + run - 1).layout.level());
     }
 
     /** Takes a merge a little further, and returns whether that has changed the set of files. */

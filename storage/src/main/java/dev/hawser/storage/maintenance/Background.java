@@ -1,26 +1,41 @@
 package dev.hawser.storage.maintenance;
 
+import dev.hawser.protocol.Urgency;
+import dev.hawser.storage.Pacer;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
-import dev.hawser.storage.catalog.IndexPace;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.SerialTask;
-import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.IndexDamagedException;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.Patches;
 import dev.hawser.storage.recovery.Recovery;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
-/** All of a store's work besides writing the log, as one task that always takes the most urgent job next. */
+/** All of a store's work besides writing the log, as one task that takes the first job that its pacer lets go on. */
 public final class Background {
+    /** How much of the log a step of compaction or of the scrub reads at most. */
+    private static final int STEP_BYTES = 512 << 10;
+
+    private static final class Job {
+        final Supplier<Urgency> urgency;
+        final SerialTask.Step step;
+        volatile boolean resting;
+        boolean waitingForSpace;
+
+        Job(Supplier<Urgency> urgency, SerialTask.Step step) {
+            this.urgency = urgency;
+            this.step = step;
+        }
+    }
+
     public final Compactor compactor;
     public final Mender mender;
     private final Disk disk;
@@ -28,13 +43,12 @@ public final class Background {
     private final Indexer indexer;
     private final Patches patches;
     private final Log log;
-    private final IndexPace pace;
     private final Scrubber scrubber;
-    private final List<SerialTask.Step> jobs;
-    private final BitSet waitingForSpace = new BitSet();
+    private final List<Job> jobs;
     private final SerialTask task;
     private final AtomicBoolean ticked = new AtomicBoolean();
     private final AtomicBoolean manifestMustGo = new AtomicBoolean();
+    private volatile Pacer pacer = Pacer.NONE;
 
     public Background(Disk disk, LogFiles files, Log log, Recovery recovered, DiskState state, StoreSettings settings,
             StoreHost host) {
@@ -43,19 +57,32 @@ public final class Background {
         indexer = recovered.indexer();
         patches = files.patches();
         this.log = log;
-        pace = new IndexPace(log, indexer.index, settings);
         mender = new Mender(disk, files, log, recovered, this::wake);
         compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
         scrubber = new Scrubber(disk, files, log, settings, mender);
-        jobs = List.of(() -> persist(host), patches::saveOne, () -> indexer.mergeStep(pace::mayStep), mender::step,
-                compactor::step,
-                scrubber::step);
+        jobs = List.of(new Job(() -> indexer.index.isLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
+                new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
+                new Job(() -> indexer.mergesAreLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
+                new Job(() -> Urgency.REDUNDANCY, mender::step), new Job(this::urgencyOfCompaction, compactor::step),
+                new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);
+    }
+
+    static int stepBytes(StoreSettings settings) {
+        return Math.min(settings.groupBytes(), STEP_BYTES);
+    }
+
+    public void paceWith(Pacer chosen) {
+        pacer = chosen;
+    }
+
+    private Urgency urgencyOfCompaction() {
+        return state.isShortOfSpace() ? Urgency.BLOCKING : mender.hasDamage() ? Urgency.REDUNDANCY : Urgency.UPKEEP;
     }
 
     private boolean persist(StoreHost host) throws IOException {
         boolean wasBehind = indexer.index.overdueBytes() > 0;
-        boolean worked = indexer.persistStep(log.synced(), pace::mayStep);
+        boolean worked = indexer.persistStep(log.synced());
         if (worked && wasBehind) {
             host.onProgress().run();
         }
@@ -64,12 +91,6 @@ public final class Background {
 
     public void wake() {
         task.wake();
-    }
-
-    public void onIndexed(BatchSummary batch) {
-        if (pace.earn(batch.rows())) {
-            task.wake();
-        }
     }
 
     public void tick() {
@@ -100,18 +121,18 @@ public final class Background {
             return false;
         }
         if (ticked.getAndSet(false)) {
-            waitingForSpace.clear();
+            jobs.forEach(job -> job.waitingForSpace = false);
             mender.onTick();
             compactor.onTick();
             scrubber.onTick();
         }
-        for (int job = 0; job < jobs.size(); job++) {
+        for (Job job : jobs) {
             try {
-                if (!waitingForSpace.get(job) && jobs.get(job).run()) {
+                if (!job.waitingForSpace && run(job)) {
                     return true;
                 }
             } catch (Disk.FullException e) {
-                waitingForSpace.set(job);
+                job.waitingForSpace = true;
             } catch (IndexDamagedException e) {
                 onIndexDamaged(e);
                 return true;
@@ -121,6 +142,21 @@ public final class Background {
             }
         }
         return false;
+    }
+
+    private boolean run(Job job) throws IOException {
+        Urgency urgency = job.urgency.get();
+        if (job.resting && urgency != Urgency.BLOCKING) {
+            return false;
+        }
+        return pacer.run(urgency, () -> {
+            boolean worked = job.step.run();
+            job.resting = worked;
+            return worked;
+        }, () -> {
+            job.resting = false;
+            task.wake();
+        });
     }
 
     public void stop() {

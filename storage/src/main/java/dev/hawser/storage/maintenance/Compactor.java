@@ -41,7 +41,8 @@ public final class Compactor {
     private final Mender mender;
     private @Nullable ReadWindow window;
     private @Nullable Job job;
-    private long allowedBytes;
+    /** Choosing looks at every segment, so after a look that finds nothing it waits for a tick. */
+    private boolean mayChoose;
     private volatile boolean waitingForSync;
     private volatile boolean wantsManifest;
 
@@ -58,7 +59,7 @@ public final class Compactor {
     }
 
     void onTick() {
-        allowedBytes = 16L * settings.scrubBytes();
+        mayChoose = true;
     }
 
     boolean isWaitingForSync() {
@@ -74,12 +75,12 @@ public final class Compactor {
 
     /** Returns whether it did anything. */
     boolean step() throws IOException {
-        if (job == null && allowedBytes > 0) {
+        if (job == null && mayChoose) {
             job = choose();
         }
         Job current = job;
         if (current == null) {
-            allowedBytes = 0;
+            mayChoose = false;
             return false;
         }
         try {
@@ -146,14 +147,14 @@ public final class Compactor {
 
         private SegmentReader open(Segment next) throws IOException {
             if (window == null) {
-                window = new ReadWindow(disk, settings.groupBytes());
+                window = new ReadWindow(disk, Background.stepBytes(settings));
             }
             return SegmentReader.open(files, next, next.base(), log.synced(), window);
         }
 
         boolean step() throws IOException {
             if (!waitingForSync) {
-                return allowedBytes > 0 && copySome();
+                return copySome();
             }
             if (log.synced() < judgedAt) {
                 return false;
@@ -173,10 +174,9 @@ public final class Compactor {
             }
             long start = reader.position();
             boolean more = true;
-            while (more && reader.position() - start < settings.groupBytes()) {
+            while (more && reader.position() - start < Background.stepBytes(settings)) {
                 more = reader.advance(sealed) || followBlock();
             }
-            allowedBytes -= settings.groupBytes();
             if (more) {
                 segmentCompactor.sync();
             } else if (holes.isEmpty() || holesAreFilled()) {

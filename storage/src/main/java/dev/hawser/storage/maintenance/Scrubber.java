@@ -38,7 +38,7 @@ final class Scrubber implements SealedRecords.Visitor {
     }
 
     private int pieceBytes() {
-        return Math.min(settings.scrubBytes(), settings.groupBytes());
+        return Math.min(settings.scrubBytes(), Background.stepBytes(settings));
     }
 
     void onTick() {

@@ -127,7 +127,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             boolean merging = from.tables().isEmpty();
             try {
                 for (boolean more = true; more;) {
-                    more = indexer.persistStep(0, () -> true) || (merging && indexer.mergeStep(() -> true));
+                    more = indexer.persistStep(0) || (merging && indexer.mergeStep());
                 }
             } catch (Disk.FullException e) {
                 // The memtables stay in memory, and are written once there is room.

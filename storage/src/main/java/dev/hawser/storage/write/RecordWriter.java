@@ -142,7 +142,6 @@ public final class RecordWriter {
             freeze(batch);
         }
         indexer.index.add(replica.incarnation, batch);
-        background.onIndexed(batch);
     }
 
     /** Hands the memtable, and the catalog as it is now, to the background for a snapshot. */
