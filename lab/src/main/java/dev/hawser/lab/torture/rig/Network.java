@@ -84,7 +84,7 @@ public final class Network implements Closeable {
             try {
                 while (true) {
                     Socket accepted = socket.accept();
-                    Thread.startVirtualThread(() -> relay(accepted, caller, node, firstPort, port));
+                    Pipe.start(port == PEER, () -> relay(accepted, caller, node, firstPort, port));
                 }
             } catch (IOException closed) {
                 // The node is gone for good, or the run is over.
@@ -98,8 +98,8 @@ public final class Network implements Closeable {
                 Socket dialled = new Socket(InetAddress.getLoopbackAddress(), diversions.getOrDefault(port, port))) {
             accepted.setTcpNoDelay(true);
             dialled.setTcpNoDelay(true);
-            Thread back = Thread
-                    .startVirtualThread(() -> run(new Pipe(node, caller, port, kind == PEER, dialled, accepted)));
+            Thread back = Pipe.start(kind == PEER,
+                    () -> run(new Pipe(node, caller, port, kind == PEER, dialled, accepted)));
             run(new Pipe(caller, node, port, kind == PEER, accepted, dialled));
             back.join();
         } catch (IOException | InterruptedException nodeIsDown) {

@@ -48,9 +48,17 @@ final class Pipe {
         this.sink = sink;
     }
 
+    /**
+     * Virtual threads queue behind all of the load's, for over a second on a busy machine. Nodes would take that for a
+     * network that has failed everywhere, so what carries their heartbeats has threads that the kernel schedules.
+     */
+    static Thread start(boolean betweenPeers, Runnable task) {
+        return (betweenPeers ? Thread.ofPlatform().daemon().name("torture-proxy") : Thread.ofVirtual()).start(task);
+    }
+
     /** Runs until the stream ends or breaks, and then closes both sockets. It asks for the delay again and again. */
     void run(ToLongFunction<Pipe> delayNanos) {
-        Thread reader = Thread.startVirtualThread(() -> fill(delayNanos));
+        Thread reader = start(betweenPeers, () -> fill(delayNanos));
         try (sink) {
             OutputStream out = sink.getOutputStream();
             Chunk chunk;
@@ -74,8 +82,13 @@ final class Pipe {
         try {
             InputStream in = source.getInputStream();
             for (int count; (count = in.read(buffer)) > 0;) {
-                room.acquire(count);
                 int records = recordsEndingIn(buffer, count);
+                if (room.availablePermits() == MOST_HELD_BYTES && delayNanos.applyAsLong(this) == 0) {
+                    // Nothing is held, so the writer need not be woken.
+                    sink.getOutputStream().write(buffer, 0, count);
+                    continue;
+                }
+                room.acquire(count);
                 heldRecords.addAndGet(records);
                 chunks.add(new Chunk(Arrays.copyOf(buffer, count), records, System.nanoTime()));
                 // A link that is not meant to hold anything must pass a slow receiver's pressure back to the sender.
