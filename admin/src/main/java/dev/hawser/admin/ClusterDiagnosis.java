@@ -39,6 +39,7 @@ final class ClusterDiagnosis {
         alarms();
         placement();
         moves();
+        copies();
         keys();
         return findings.stream().sorted(Comparator.comparing(Finding::level)).toList();
     }
@@ -140,27 +141,30 @@ final class ClusterDiagnosis {
         }
         Set<Integer> awaited = new TreeSet<>();
         List<Integer> blocked = new ArrayList<>();
-        long entriesLeft = 0;
         for (int id : moving) {
             ShardStatus shard = status.shard(id);
             List<Integer> members = shard.members();
             for (int node : shard.placement().target()) {
-                ReplicaStatus replica = shard.replicas().get(node);
                 if (!members.contains(node) && !answered(node)) {
                     awaited.add(node);
                     blocked.add(id);
-                } else if (!members.contains(node)) {
-                    entriesLeft += Math.max(0, shard.commit() - (replica == null ? 0 : replica.last()));
                 }
             }
         }
-        add(Level.NOTE, "Moving " + Names.shards(moving) + "; entries left to copy: " + entriesLeft + ".", "");
+        add(Level.NOTE, "Moving " + Names.shards(moving) + ".", "");
         if (!blocked.isEmpty()) {
             add(Level.WARNING, "The move of " + Names.shards(blocked) + " waits for " + Names.nodes(awaited) + ".",
                     "Start it, or run `hawser node drain " + one(awaited) + "` to choose other members.");
         }
         if (!status.shard(Shards.DIRECTORY).serving()) {
             add(Level.WARNING, "No move can be recorded as finished while the directory is down.", "");
+        }
+    }
+
+    private void copies() {
+        CopyProgress progress = CopyProgress.of(status);
+        if (progress.entries() > 0) {
+            add(Level.NOTE, progress.describe(), "");
         }
     }
 

@@ -36,6 +36,7 @@ class ClusterDiagnosisTest {
     private final Set<Integer> damaged = new HashSet<>();
     /** Running, and out of the reach of clients. */
     private final Set<Integer> blocked = new HashSet<>();
+    private long copiedPerSecond;
     private long term = 1;
     private Topology topology = topology(5, 8);
 
@@ -64,7 +65,8 @@ class ClusterDiagnosisTest {
             NodeStatus report = new NodeStatus(node.id(), -7, 1, 0, node.id() % 2, 100, 0, full.contains(node.id()),
                     List.copyOf(down),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
-                    new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0));
+                    new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0),
+                    copiedPerSecond);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);
@@ -82,6 +84,25 @@ class ClusterDiagnosisTest {
     void aHealthyClusterHasNoFindings() {
         assertEquals(List.of(), status().findings());
         assertEquals(200, status().cpuNanos());
+    }
+
+    @Test
+    void aCopyIsShownWithItsTimeOnceItsLeaderHasAPace() {
+        assertEquals("Left to copy: 5999 entries.", copyingToOneMember().findings().getLast().what());
+        copiedPerSecond = 20;
+        assertEquals("Left to copy: 5999 entries, about 5 min at the present pace.",
+                copyingToOneMember().findings().getLast().what());
+    }
+
+    private ClusterStatus copyingToOneMember() {
+        int behind = topology.placement(0).current().getLast();
+        restart(RecoveryStatus.EMPTY, behind);
+        ClusterStatus status = status();
+        status.shard(0).replicas().replaceAll((node, was) -> node == behind
+                ? was
+                : new ReplicaStatus(0, was.leader(), was.term(), was.recoveryStatus(), was.writable(),
+                        was.configuration(), 6000, 6000));
+        return status;
     }
 
     @Test

@@ -18,9 +18,11 @@ import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.engine.loop.StorePacer;
 import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.engine.replicas.Balancer;
 import dev.hawser.engine.replicas.CatchUp;
+import dev.hawser.engine.replicas.CopyMeter;
 import dev.hawser.engine.replicas.Credits;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.Repairs;
@@ -65,6 +67,7 @@ public final class Engine {
     private final FailureDetector failureDetector;
     private final Flusher flusher;
     private final Linger linger;
+    private final CatchUp catchUp;
     private final ShardSet shards;
     private final Balancer balancer;
     private final DirectoryFreshness freshness;
@@ -98,7 +101,8 @@ public final class Engine {
         flusher = new Flusher(loop, signer);
         linger = new Linger(settings, loop.now());
         Repairs repairs = new Repairs(loop, hosted, flusher);
-        CatchUp catchUp = new CatchUp(loop, flusher, repairs);
+        CopyMeter copyMeter = new CopyMeter(loop);
+        catchUp = new CatchUp(loop, flusher, repairs, copyMeter);
         Proposals proposals = new Proposals();
         shards = new ShardSet(loop, hosted, failureDetector,
                 new ReplicaHost(loop, hosted, flusher, failureDetector, catchUp, linger),
@@ -111,11 +115,12 @@ public final class Engine {
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         endorser = new Endorser(loop, flusher, directoryWriter);
-        inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher), sync, directoryWriter);
+        inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter);
         vouching = new Vouching(shards, flusher, proofs, boot);
-        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter);
+        reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter, copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
         secondAt = loop.now();
+        store.paceWith(new StorePacer(loop));
         sync.replay();
         shards.start(boot, firstBoot, directoryWriter::report, directoryWriter::publish);
         flusher.afterSync(() -> founded = true);
@@ -147,6 +152,7 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
+            catchUp.eachSecond();
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();

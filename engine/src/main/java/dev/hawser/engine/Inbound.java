@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     /** A turn of the loop ends only between tasks, so a long frame is split. */
     private static final int MESSAGES_PER_TASK = 32;
+    /** Reading a thread's clock is a system call, which a short frame is spared. */
+    private static final int TIMED_FRAME_BYTES = 16 << 10;
 
     private final Loop loop;
     private final Gate gate;
@@ -57,13 +59,15 @@ final class Inbound {
 
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
-        long began = loop.platform.nanos();
+        boolean mayHoldSlice = encodedBytes >= TIMED_FRAME_BYTES;
+        long began = mayHoldSlice ? loop.platform.cpuNanos() : 0;
         List<Verified> passed = gate.admit(from, frame);
+        long frameNanos = mayHoldSlice ? loop.platform.cpuNanos() - began : 0;
         long arrivedAt = loop.platform.nanos();
         for (int at = 0; at < passed.size(); at += MESSAGES_PER_TASK) {
             List<Verified> some = List.copyOf(passed.subList(at, Math.min(passed.size(), at + MESSAGES_PER_TASK)));
             long bytes = Math.max((long) encodedBytes * some.size() / passed.size(), entryWeight(some));
-            long gateNanos = (arrivedAt - began) * Math.min(bytes, encodedBytes) / encodedBytes;
+            long gateNanos = frameNanos * Math.min(bytes, encodedBytes) / encodedBytes;
             waitingBytes.addAndGet(bytes);
             loop.post(() -> take(some, bytes, arrivedAt, gateNanos));
         }
@@ -89,10 +93,10 @@ final class Inbound {
         for (int i = 0; i < messages.size(); i++) {
             Verified verified = messages.get(i);
             int history = verified.message() instanceof Message.ForShard message ? message.entryWeight() : 0;
-            long began = history == 0 ? 0 : loop.platform.nanos();
+            long began = history == 0 ? 0 : loop.platform.cpuNanos();
             dispatch(verified);
             if (history > 0) {
-                credits.took(verified.from().node(), gateNanos * history / bytes + loop.platform.nanos() - began,
+                credits.took(verified.from().node(), gateNanos * history / bytes + loop.platform.cpuNanos() - began,
                         history);
             }
         }

@@ -18,12 +18,13 @@ import java.util.List;
  * @param clientPortUnreachable whether most of those who probe this node's client port get no answer
  * @param alarms the most recent, oldest first
  * @param room its cores' idle share, less their stolen share
+ * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer
  */
 public record NodeReport(int node, long boot, long keyRank, long directoryVersion, boolean ready,
         List<Integer> unreachable, String diskTrouble, boolean damaged, boolean clientPortUnreachable,
         List<ReplicaReport> replicas,
         List<Rejected> rejected,
-        List<String> alarms, long electionsWon, NodeHealth health, double room) {
+        List<String> alarms, long electionsWon, NodeHealth health, double room, long copiedPerSecond) {
     /**
      * One replica, the directory's included.
      *

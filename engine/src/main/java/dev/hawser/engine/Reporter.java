@@ -9,6 +9,7 @@ import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.CopyMeter;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardTable;
 import dev.hawser.engine.requests.RequestHandler;
@@ -18,7 +19,7 @@ import java.util.List;
 
 /** Puts together a {@link NodeReport}, on the loop. */
 record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, RequestHandler requestHandler,
-        DirectoryReporter directoryReporter) {
+        DirectoryReporter directoryReporter, CopyMeter copyMeter) {
     NodeReport report(long boot, long keyRank) {
         List<HostedShard> shards = hosted.all();
         List<ReplicaReport> replicas = shards.stream().map(this::report)
@@ -31,7 +32,7 @@ record Reporter(Loop loop, ShardTable hosted, FailureDetector failureDetector, R
                 loop.store.trouble(), loop.store.hasDamage(), failureDetector.clientAccess().isUnreachable(), replicas,
                 rejected, loop.alarms(),
                 loop.counters.get(Counters.Kind.ELECTIONS_WON), failureDetector.health(loop.self()),
-                failureDetector.room(loop.self()));
+                failureDetector.room(loop.self()), copyMeter.gainedPerSecond());
     }
 
     private ReplicaReport report(HostedShard shard) {

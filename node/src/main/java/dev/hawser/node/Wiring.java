@@ -22,6 +22,8 @@ import dev.hawser.storage.Store;
 import dev.hawser.transport.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,7 @@ import java.util.random.RandomGenerator;
 final class Wiring implements Platform, LinkHost {
     private static final long LEAST_SILENCE_MILLIS = 1500;
     private static final int TRACE_FRAMES = 6;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final PeerLinks links;
     final Engine engine;
@@ -122,6 +125,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public long awakeNanos() {
         return parts.threads().awakeNanos();
+    }
+
+    @Override
+    public long cpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.CopyProgress;
 import dev.hawser.admin.Finding;
 import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
-        int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level) {
+        int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level,
+        Copying copying) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
@@ -26,6 +28,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
             @Nullable Long directoryVersion,
             List<String> alarms, @Nullable String error, @Nullable String version, @Nullable Integer newestLevel,
             @Nullable NodeFitness health) {}
+
+    record Copying(long entriesLeft, @Nullable Long secondsLeft) {}
 
     record ShardRow(int id, @Nullable Integer leader, long term, List<Integer> members, boolean serving, long commit,
             @Nullable List<Integer> movingTo) {}
@@ -43,6 +47,7 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
             shard.placement().hosts().forEach(node -> replicas[node]++);
             leads[shard.leader() < leads.length ? shard.leader() : 0]++;
         }
+        CopyProgress left = CopyProgress.of(status);
         return new StatusReport(cluster, health,
                 findings.stream().map(each -> new Advice(each.level().name().toLowerCase(Locale.ROOT), each.what(),
                         each.advice())).toList(),
@@ -51,7 +56,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                 status.topology().nodes().stream()
                         .map(node -> row(status, node, replicas[node.id()], leads[node.id()])).toList(),
                 row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList(),
-                status.level());
+                status.level(),
+                new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null));
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {

@@ -109,7 +109,7 @@ public final class Budget {
         return isUnlimited() ? cores : spare.share;
     }
 
-    /** Runs a slice in its turn. It returns what it cost, or a guess that it corrects with {@link #charge}. */
+    /** Runs a slice in its turn. It returns what it cost, or a deposit that it settles with {@link #charge}. */
     public void await(Urgency urgency, LongSupplier slice) {
         queues.get(urgency.ordinal()).slices.add(slice);
         waiting++;
@@ -125,7 +125,7 @@ public final class Budget {
         return now;
     }
 
-    /** A negative amount gives back part of a guess. */
+    /** A negative amount gives back a deposit. */
     public void charge(Urgency urgency, long nanos) {
         // A counter never falls, so what is given back comes off later charges.
         counters.add(Counters.Kind.BACKGROUND_NANOS, Math.max(0, nanos - overcounted));

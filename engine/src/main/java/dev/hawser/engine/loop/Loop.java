@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,22 +96,28 @@ public final class Loop {
 
     /** The same for a slice of background work, which waits for its turn in the budget. */
     public <T extends @Nullable Object> void offload(Urgency urgency, Supplier<T> work, Consumer<T> then) {
-        budget.await(urgency, () -> startSlice(urgency, work, then));
+        budget.await(urgency, () -> this.<T>startSlice(urgency, work, (result, nanos) -> {
+            budget.charge(urgency, nanos);
+            then.accept(result);
+        }));
     }
 
-    /** Offloads a slice whose turn has come, and returns a guess at its cost, which it corrects once that is known. */
-    public <T extends @Nullable Object> long startSlice(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+    /**
+     * Offloads a slice whose turn has come, and returns a deposit for it. That is given back when {@code then} hears
+     * what the work cost.
+     */
+    public <T extends @Nullable Object> long startSlice(Urgency urgency, Supplier<T> work, ObjLongConsumer<T> then) {
         record Timed<T extends @Nullable Object>(T result, long nanos) {}
-        long guess = Budget.SLICE_NANOS / 4;
+        long deposit = Budget.SLICE_NANOS / 4;
         this.<Timed<T>>offload(() -> {
-            long began = platform.nanos();
+            long began = platform.cpuNanos();
             T result = work.get();
-            return new Timed<T>(result, platform.nanos() - began);
+            return new Timed<T>(result, platform.cpuNanos() - began);
         }, timed -> {
-            budget.charge(urgency, timed.nanos - guess);
-            then.accept(timed.result);
+            then.accept(timed.result, timed.nanos);
+            budget.charge(urgency, -deposit);
         });
-        return guess;
+        return deposit;
     }
 
     /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */

@@ -17,6 +17,9 @@ public interface Platform {
      */
     long awakeNanos();
 
+    /** The CPU time that the calling thread has had, for pricing its work. */
+    long cpuNanos();
+
     /** The time of day, which is recorded with events and never acted on. */
     long wallMillis();
 

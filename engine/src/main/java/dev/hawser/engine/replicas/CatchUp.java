@@ -31,15 +31,29 @@ public final class CatchUp {
     private static final int QUIET_WINDOW = 8;
     /** So often, a slice serves the newest entries instead: shards then finish one by one, however fast they all grow. */
     private static final int NEWEST_EVERY = 4;
+    /** A shard that has waited long has grown much, which must not all be sent at once. */
+    private static final int MOST_FREE_SLICES = 16;
     private static final int ECHOED_SLICE_BYTES = 256 << 10;
     /** What a shard's read counts as at least. */
     private static final int LEAST_READ_BYTES = 2048;
 
-    /** {@code after} is the time of the entry before, if this goes on from another slice, and otherwise 0. */
-    private record Waiting(Backlog backlog, Lane lane, long after, long number) {}
+    /**
+     * @param after the time of the entry before, if this goes on from another slice, and otherwise 0
+     * @param since the log's growth after this index has yet to be made up for
+     */
+    private record Waiting(Backlog backlog, Lane lane, long after, long since, long number) {}
 
     /** A backlog as it was when its read began. */
-    private record Read(Waiting waiting, int shard, long from, long last, long pastTerm) {}
+    private record Read(Waiting waiting, int shard, long from, long last, long pastTerm) {
+        /** How many of so many entries only keep pace with the shard's appends. */
+        long keepingPace(long entries) {
+            return Math.min(entries, last - waiting.since);
+        }
+
+        long sinceAfter(long entries) {
+            return Math.max(waiting.since + keepingPace(entries), last - MOST_FREE_SLICES * entries);
+        }
+    }
 
     private record Route(Urgency urgency, int node) {}
 
@@ -72,36 +86,36 @@ public final class CatchUp {
 
     private final Loop loop;
     private final Flusher flusher;
+    private final CopyMeter meter;
     final CatchUpReader reader;
     private final Map<Route, Lane> lanes = new TreeMap<>(
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
     private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();
     private long queued;
-    /** While a slice is being delivered, the time of its last entry. */
-    private long deliveredThrough;
 
-    public CatchUp(Loop loop, Flusher flusher, Repairs repairs) {
+    public CatchUp(Loop loop, Flusher flusher, Repairs repairs, CopyMeter meter) {
+        this.meter = meter;
         this.loop = loop;
         this.flusher = flusher;
         reader = new CatchUpReader(loop, repairs);
     }
 
     void add(Backlog backlog) {
-        enqueue(backlog, deliveredThrough);
+        enqueue(backlog, 0, backlog.last());
     }
 
     /** Moves a waiting backlog to the lane that it now belongs in. */
     void reconsider(Backlog backlog) {
         Waiting was = waiting.get(backlog);
         if (was != null && was.lane.urgency != backlog.urgency()) {
-            enqueue(take(was).backlog, was.after);
+            enqueue(take(was).backlog, was.after, was.since);
         }
     }
 
-    private void enqueue(Backlog backlog, long after) {
+    private void enqueue(Backlog backlog, long after, long since) {
         Lane lane = lanes.computeIfAbsent(new Route(backlog.urgency(), backlog.node()),
                 route -> new Lane(route, loop.platform.random().nextLong()));
-        Waiting added = new Waiting(backlog, lane, after, queued++);
+        Waiting added = new Waiting(backlog, lane, after, since, queued++);
         lane.queue.add(added);
         waiting.put(backlog, added);
     }
@@ -110,6 +124,11 @@ public final class CatchUp {
         next.lane.queue.remove(next);
         waiting.remove(next.backlog);
         return next;
+    }
+
+    public void eachSecond() {
+        List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
+        meter.eachSecond(wanted.size(), wanted.stream().mapToLong(each -> each.last() - each.from() + 1).sum());
     }
 
     /** Whether any shard is being copied with this urgency. */
@@ -165,7 +184,7 @@ public final class CatchUp {
         }
     }
 
-    /** Starts the read of one slice, and returns a guess at its cost. */
+    /** Starts the read of one slice, and returns a deposit for it. */
     private long start(Lane lane) {
         boolean newest = ++lane.started % NEWEST_EVERY == 0;
         List<Read> reads = new ArrayList<>();
@@ -183,15 +202,34 @@ public final class CatchUp {
         }
         int bytes = sliceBytes(lane);
         lane.reading++;
-        return loop.startSlice(lane.urgency, () -> read(reads, bytes), slices -> {
+        return loop.startSlice(lane.urgency, () -> read(reads, bytes), (slices, nanos) -> {
             lane.reading--;
             reads.subList(slices.size(), reads.size())
-                    .forEach(unread -> enqueue(unread.waiting.backlog, unread.waiting.after));
+                    .forEach(unread -> enqueue(unread.waiting.backlog, unread.waiting.after, unread.waiting.since));
+            int gain = gainPercent(reads, slices);
+            long sent = slices.stream().mapToLong(Slice::bytes).sum();
+            long cost = nanos + Credits.unseenNanos(sent);
+            loop.budget.charge(lane.urgency, cost * gain / 100);
+            meter.sent(slices.stream().mapToLong(Slice::entries).sum() * gain / 100, sent, cost);
             for (int i = 0; i < slices.size(); i++) {
                 deliver(reads.get(i), slices.get(i), lane);
             }
-            end(lane, reads.getFirst().shard);
+            end(lane, reads.getFirst().shard, gain);
         });
+    }
+
+    /**
+     * How much of a slice gains on its shards, and so is paid for. The rest only keeps pace with their appends, which
+     * the member would have been sent anyway. So a copy ends however small its share and however busy its shard.
+     */
+    private static int gainPercent(List<Read> reads, List<Slice> slices) {
+        long entries = 0;
+        long gained = 0;
+        for (int i = 0; i < slices.size(); i++) {
+            entries += slices.get(i).entries();
+            gained += slices.get(i).entries() - reads.get(i).keepingPace(slices.get(i).entries());
+        }
+        return entries == 0 ? 100 : (int) (100 * gained / entries);
     }
 
     /** A link has room for about a quarter of a queue, and a busy node's window takes half of that. */
@@ -214,24 +252,27 @@ public final class CatchUp {
 
     private void deliver(Read read, Slice slice, Lane lane) {
         Backlog backlog = read.waiting.backlog;
-        deliveredThrough = slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis();
         backlog.send(read.from, slice);
-        loop.budget.charge(lane.urgency, Credits.unseenNanos(slice.bytes()));
         Waiting again = waiting.get(backlog);
-        if (again != null && backlog.from() > read.last) {
+        if (again == null) {
+            return;
+        }
+        take(again);
+        if (backlog.from() > read.last) {
             // A busy shard grows during every read, so reads alone would never bring its member back to the live stream.
             // What was appended meanwhile is still in memory.
-            take(again).backlog.send(backlog.from(),
-                    reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
+            backlog.send(backlog.from(), reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
+        } else {
+            enqueue(backlog, slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis(),
+                    read.sinceAfter(slice.entries()));
         }
-        deliveredThrough = 0;
     }
 
-    private void end(Lane lane, int shard) {
+    private void end(Lane lane, int shard, int gainPercent) {
         long id = ++lane.lastId;
         lane.activeAt = loop.now();
         flusher.send(lane.node, loop.directory.level() >= Build.SECOND_LEVEL
-                ? new Message.SliceEnd(id, lane.urgency)
+                ? new Message.SliceEnd(id, lane.urgency, gainPercent)
                 : new Message.Probe(shard, id));
     }
 }

@@ -30,9 +30,11 @@ public final class Credits {
 
     private final Loop loop;
     private final Flusher flusher;
+    private final CopyMeter meter;
     private final Map<Integer, Sender> senders = new HashMap<>();
 
-    public Credits(Loop loop, Flusher flusher) {
+    public Credits(Loop loop, Flusher flusher, CopyMeter meter) {
+        this.meter = meter;
         this.loop = loop;
         this.flusher = flusher;
     }
@@ -54,6 +56,7 @@ public final class Credits {
         if (sender.bytes >= LEAST_SLICE_BYTES / 2) {
             sender.nanosPerByte += ((double) cost / sender.bytes - sender.nanosPerByte) / 4;
         }
+        meter.took(sender.bytes, cost);
         sender.nanos = 0;
         sender.bytes = 0;
         if (sender.held < MOST_HELD) {
@@ -61,7 +64,7 @@ public final class Credits {
             flusher.afterSync(() -> loop.budget.await(end.urgency(), () -> {
                 sender.held--;
                 flusher.send(from, new Message.Credit(end.id(), sliceBytes(sender, end.urgency())));
-                return cost;
+                return cost * Math.min(100, end.gainPercent()) / 100;
             }));
         }
     }

@@ -113,7 +113,8 @@ public final class AdminOperations {
                 new NodeVersion(directory.build().version(), directory.build().newestLevel(), directory.level()),
                 report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
-                        engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)));
+                        engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
+                report.copiedPerSecond());
     }
 
     private Reply consent(Id128 order, int level) {

@@ -118,7 +118,7 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.block().write(out);
             }
             case BlockAck m -> m.root().write(out.u8(17)).bytes(m.excluded().toByteArray());
-            case SliceEnd m -> out.u8(24).number(m.id()).u8(m.urgency().ordinal());
+            case SliceEnd m -> out.u8(24).number(m.id()).u8(m.urgency().ordinal()).number(m.gainPercent());
             case Credit m -> out.u8(25).number(m.id()).number(m.sliceBytes());
             case Copy m -> m.run().write(start(18, m, out).number(m.term()));
             case RunRepairRequest m -> start(19, m, out).number(m.from());
@@ -159,7 +159,7 @@ public record Frame(Hash cluster, List<Message> messages) {
                 yield new Entries(entries.readBlock(in), seal, skipped);
             }
             case 17 -> new BlockAck(Hash.read(in), readEntrySet(in));
-            case 24 -> new SliceEnd(in.number(), in.choice(List.of(Urgency.values())));
+            case 24 -> new SliceEnd(in.number(), in.choice(List.of(Urgency.values())), in.smallNumber());
             case 25 -> new Credit(in.number(), in.smallNumber());
             case 18 -> new Copy(Shards.read(in), in.number(), entries.readRun(in));
             case 19 -> new RunRepairRequest(Shards.read(in), in.number());

@@ -136,8 +136,12 @@ public sealed interface Message {
         }
     }
 
-    /** Follows a slice of stored entries, and asks for a {@link Credit}. From level 2. */
-    record SliceEnd(long id, Urgency urgency) implements Message {}
+    /**
+     * Follows a slice of stored entries, and asks for a {@link Credit}. From level 2.
+     *
+     * @param gainPercent the part of the slice that did more than keep pace with new appends
+     */
+    record SliceEnd(long id, Urgency urgency, int gainPercent) implements Message {}
 
     /** The sender has stored the slices through {@code id}, and has time for another of this size. From level 2. */
     record Credit(long id, int sliceBytes) implements Message {}

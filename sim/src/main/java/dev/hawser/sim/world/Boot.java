@@ -226,6 +226,12 @@ public final class Boot implements Platform {
         return nanos() - pausedNanos;
     }
 
+    /** Simulated work takes no time. */
+    @Override
+    public long cpuNanos() {
+        return 0;
+    }
+
     @Override
     public long wallMillis() {
         return 1_800_000_000_000L + (long) (world.scheduler.now() * clockRate) / MILLI;

@@ -1,0 +1,203 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.peer.message.Message;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies take what the machines at both ends can spare, and appends never wait for one that they do not need. */
+class BudgetTest {
+    private static final int SHARDS = 4;
+    private static final int HISTORY_BYTES = 2 << 20;
+    /** Machines so small that a short history takes them seconds. */
+    private static final double CORES = 0.05;
+
+    private static void play(BiConsumer<Stage, Traffic> script) {
+        play(HISTORY_BYTES, script);
+    }
+
+    /** Ten nodes, every one with callers, and a history in shard 0. The script gets that shard's traffic. */
+    private static void play(int historyBytes, BiConsumer<Stage, Traffic> script) {
+        Stage.play(1, Shape.plain(10, 5, SHARDS), s -> {
+            Map<String, String> keys = new TreeMap<>();
+            IntStream.range(0, SHARDS).mapToObj(n -> "t" + n)
+                    .forEach(tenant -> s.operator.createTenant(tenant, 1, key -> keys.put(tenant, key)));
+            s.until("the tenants exist", () -> keys.size() == SHARDS);
+            s.settle();
+            for (int bytes = 0; bytes < historyBytes; bytes += 8000) {
+                s.commit(List.of(s.a), s.newAppend(-1, 8000));
+            }
+            List<Traffic> all = new ArrayList<>();
+            keys.forEach((tenant, key) -> all.add(new Traffic(s, tenant, key).start(10)));
+            all.add(new Traffic(s, Stage.TENANT, s.key).start(50));
+            s.run(SECOND);
+            script.accept(s, all.getLast());
+            all.forEach(Traffic::stop);
+        });
+    }
+
+    private static void leaveIdle(Stage s, double idle, Machine... machines) {
+        Stream.of(machines).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES, idle, 0)));
+        s.run(4 * SECOND);
+    }
+
+    private static long spent(Machine machine) {
+        return machine.boot().engine().counters().get(Counters.Kind.BACKGROUND_NANOS);
+    }
+
+    private static boolean hasCopied(Stage s, Machine machine, long index) {
+        return s.replica(machine) != null && s.last(machine).index() >= index;
+    }
+
+    /** Gives E's seat to F, and returns the share of its machine that this node spent while F copied. */
+    private static double shareOfACopy(Stage s, Machine watched) {
+        Machine f = s.nodes.get(5);
+        long end = s.last(s.a).index();
+        s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+        s.until("the copy is under way", () -> hasCopied(s, f, end / 4));
+        long began = s.world.scheduler.now();
+        long before = spent(watched);
+        s.until("F has the history", () -> hasCopied(s, f, end));
+        double share = (double) (spent(watched) - before) / CORES / (s.world.scheduler.now() - began);
+        s.untilMoved(s.a, s.b, s.c, s.d, f);
+        return share;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aMoveEndsOnASmallShareOfASenderOrReceiverThatHasNoIdleTime(int busy) {
+        play((s, traffic) -> {
+            leaveIdle(s, 0, s.nodes.get(busy));
+            double share = shareOfACopy(s, s.nodes.get(busy));
+            assertTrue(share > 0.03 && share < 0.07, "it took " + share);
+        });
+    }
+
+    @Test
+    void aMoveEndsThoughItsShardGrowsFasterThanTheLeastShareCopies() {
+        play(0, (s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            Stream.of(s.a, f).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / 10, 0, 0)));
+            Traffic more = new Traffic(s, Stage.TENANT, s.key).start(100);
+            s.run(4 * SECOND);
+            s.moveAndWait(s.a, s.b, s.c, s.d, f);
+            more.stop();
+        });
+    }
+
+    @Test
+    void aMoveTakesPartOfTheTimeThatIsIdle() {
+        play((s, traffic) -> {
+            leaveIdle(s, 0.3, s.a);
+            double share = shareOfACopy(s, s.a);
+            assertTrue(share > 0.12 && share < 0.2, "it took " + share);
+        });
+    }
+
+    @Test
+    void aMemberThatIsShortOfItsCopyGoesBeforeAMove() {
+        play((s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            long end = s.last(s.a).index();
+            leaveIdle(s, 0.3, s.a);
+            s.e.kill();
+            s.e.wipe();
+            s.e.start();
+            s.until("E is copying", () -> hasCopied(s, s.e, 10));
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.e, f));
+            s.until("E has the history", () -> hasCopied(s, s.e, end));
+            assertTrue(!hasCopied(s, f, end / 2), "the move has had most of the budget");
+            s.untilMoved(s.a, s.b, s.c, s.e, f);
+        });
+    }
+
+    @Test
+    void aCopyThatAppendsWaitForIsNotPaced() {
+        play((s, traffic) -> {
+            leaveIdle(s, 0, s.a, s.c);
+            s.isolate(s.c);
+            for (int bytes = 0; bytes < HISTORY_BYTES; bytes += 4000) {
+                s.commit(List.of(s.a), s.newAppend(-1, 4000));
+            }
+            long end = s.last(s.a).index();
+            s.network.heal();
+            s.until("C is copying", () -> hasCopied(s, s.c, end - 500));
+            s.d.kill();
+            s.e.kill();
+            long stuckAt = s.last(s.a).index();
+            // At its least share, the rest would take three seconds.
+            s.within(SECOND, "the shard commits again", () -> s.committed(s.a) > stuckAt);
+        });
+    }
+
+    @Test
+    void aMoveToMembersThatLagWaitsForThemAndAppendsDoNot() {
+        play((s, traffic) -> {
+            Machine[] others = s.nodes.subList(5, 10).toArray(Machine[]::new);
+            List<Integer> slow = Stage.ids(others).subList(0, 3);
+            Runnable mend = s.network.filter((from, to, message) -> {
+                boolean late = from.machine.equals(s.a) && slow.contains(to);
+                if (late) {
+                    from.later(SECOND, () -> s.deliver(s.a, s.world.machine(to), message));
+                }
+                return !late;
+            });
+            s.operator.move(0, Stage.ids(others));
+            s.until("all have caught up", () -> Stream.of(others)
+                    .allMatch(machine -> hasCopied(s, machine, s.committed(s.a) - 100)));
+            s.never(4 * SECOND, "they count in a quorum", () -> s.replica(s.a).log().configuration().joint());
+            assertTrue(traffic.longestStall() < 100 * MILLI, "appends stalled for " + traffic.longestStall());
+            mend.run();
+            s.untilMoved(others);
+        });
+    }
+
+    @Test
+    void aMemberGetsBackToTheLiveStreamOfAShardThatGrowsDuringEveryRead() {
+        Shape plain = Shape.plain(5, 5, 1);
+        Stage.play(1, new Shape(5, 5, 1, plain.linkNanos(), 8 * MILLI, plain.roomFrames(), plain.repairGraceMillis(),
+                false, false, false), s -> {
+                    Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(1000);
+                    Stage.Dam dam = s.dam((_, to, message) -> to == s.e.node && message instanceof Message.Entries);
+                    s.run(50 * MILLI);
+                    dam.remove();
+                    s.run(400 * MILLI);
+                    Stage.Dam fromTheStore = s.dam(Message.Append.class, s.e);
+                    s.run(100 * MILLI);
+                    assertEquals(0, fromTheStore.held.size());
+                    traffic.stop();
+                });
+    }
+
+    @Test
+    void aLearnerThatIsCopyingHearsOnlyFromItsLeader() {
+        play((s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            long end = s.last(s.a).index();
+            leaveIdle(s, 0, s.a);
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.until("the copy is under way", () -> hasCopied(s, f, end / 4));
+            Stage.Dam acks = s.dam((from, to, message) -> (message instanceof Message.BlockAck
+                    || message instanceof Message.Ack) && (from.machine.equals(f) || to == f.node)
+                    && (from.machine.equals(s.b) || to == s.b.node));
+            s.until("most is copied", () -> hasCopied(s, f, end * 2 / 3));
+            assertEquals(List.of(), acks.held);
+        });
+    }
+}
