@@ -33,6 +33,7 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 4;
     /** A shard that has waited long has grown much, which must not all be sent at once. */
     private static final int MOST_FREE_SLICES = 16;
+    private static final int SHARED_SECONDS = 5;
     private static final int ECHOED_SLICE_BYTES = 256 << 10;
     /** What a shard's read counts as at least. */
     private static final int LEAST_READ_BYTES = 2048;
@@ -92,6 +93,7 @@ public final class CatchUp {
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
     private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();
     private long queued;
+    private long seconds;
 
     public CatchUp(Loop loop, Flusher flusher, Repairs repairs, CopyMeter meter) {
         this.meter = meter;
@@ -128,6 +130,9 @@ public final class CatchUp {
 
     public void eachSecond() {
         List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
+        if (++seconds % SHARED_SECONDS == 0) {
+            reader.runs.clear();
+        }
         meter.eachSecond(wanted.size(), wanted.stream().mapToLong(each -> each.last() - each.from() + 1).sum());
     }
 

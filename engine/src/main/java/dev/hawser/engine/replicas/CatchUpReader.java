@@ -21,10 +21,12 @@ final class CatchUpReader {
 
     private final Loop loop;
     private final Repairs repairs;
+    final SharedRuns runs;
 
     CatchUpReader(Loop loop, Repairs repairs) {
         this.loop = loop;
         this.repairs = repairs;
+        runs = new SharedRuns(loop.store, loop.settings.queueBytes());
     }
 
     /**
@@ -55,7 +57,7 @@ final class CatchUpReader {
     }
 
     private @Nullable Stretch read(int shard, long from, boolean inBulk) {
-        Run run = inBulk ? loop.store.copy(shard, from) : null;
+        Run run = inBulk ? runs.read(shard, from) : null;
         return run != null ? run : loop.store.run(shard, from);
     }
 
