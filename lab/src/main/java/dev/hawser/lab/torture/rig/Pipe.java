@@ -12,6 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of a proxied connection. What it holds back it delivers late, as TCP does after lost packets. */
 final class Pipe {
@@ -36,6 +37,8 @@ final class Pipe {
     private final Semaphore room = new Semaphore(MOST_HELD_BYTES);
     private final Socket source;
     private final Socket sink;
+    /** Started when something must first be held. */
+    private @Nullable Thread writer;
     private int headerSeen;
     private int recordLeft;
 
@@ -49,16 +52,34 @@ final class Pipe {
     }
 
     /**
-     * Virtual threads queue behind all of the load's, for over a second on a busy machine. Nodes would take that for a
-     * network that has failed everywhere, so what carries their heartbeats has threads that the kernel schedules.
+     * Virtual threads queue behind all of the load's, for seconds on a busy machine. Nodes would take that for a network
+     * that has failed everywhere, so the ports that they judge each other by have threads that the kernel schedules.
      */
-    static Thread start(boolean betweenPeers, Runnable task) {
-        return (betweenPeers ? Thread.ofPlatform().daemon().name("torture-proxy") : Thread.ofVirtual()).start(task);
+    static Thread start(boolean prompt, Runnable task) {
+        return (prompt ? Thread.ofPlatform().daemon().name("torture-proxy") : Thread.ofVirtual()).start(task);
     }
 
-    /** Runs until the stream ends or breaks, and then closes both sockets. It asks for the delay again and again. */
+    /** Runs until the stream ends or breaks, and then closes the sink. It asks for the delay again and again. */
     void run(ToLongFunction<Pipe> delayNanos) {
-        Thread reader = start(betweenPeers, () -> fill(delayNanos));
+        try (sink) {
+            fill(delayNanos);
+            if (writer != null || delayNanos.applyAsLong(this) > 0) {
+                hold(new Chunk(new byte[0], 0, System.nanoTime()), delayNanos).join();
+            }
+        } catch (IOException | InterruptedException receiverGone) {
+            // The other direction delivers what it holds, and then closes the source.
+        }
+    }
+
+    private Thread hold(Chunk chunk, ToLongFunction<Pipe> delayNanos) {
+        chunks.add(chunk);
+        if (writer == null) {
+            writer = start(!Thread.currentThread().isVirtual(), () -> deliver(delayNanos));
+        }
+        return writer;
+    }
+
+    private void deliver(ToLongFunction<Pipe> delayNanos) {
         try (sink) {
             OutputStream out = sink.getOutputStream();
             Chunk chunk;
@@ -72,8 +93,8 @@ final class Pipe {
                 room.release(chunk.bytes().length);
             } while (chunk.bytes().length > 0);
         } catch (IOException | InterruptedException receiverGone) {
-            // Nobody is left to deliver to. The other direction delivers what it holds, and then closes the source.
-            reader.interrupt();
+            // Nobody is left to deliver to, so the reader must not wait for room.
+            room.release(MOST_HELD_BYTES);
         }
     }
 
@@ -81,7 +102,7 @@ final class Pipe {
         byte[] buffer = new byte[CHUNK_BYTES];
         try {
             InputStream in = source.getInputStream();
-            for (int count; (count = in.read(buffer)) > 0;) {
+            for (int count; (count = in.read(buffer)) > 0 && !sink.isClosed();) {
                 int records = recordsEndingIn(buffer, count);
                 if (room.availablePermits() == MOST_HELD_BYTES && delayNanos.applyAsLong(this) == 0) {
                     // Nothing is held, so the writer need not be woken.
@@ -90,7 +111,7 @@ final class Pipe {
                 }
                 room.acquire(count);
                 heldRecords.addAndGet(records);
-                chunks.add(new Chunk(Arrays.copyOf(buffer, count), records, System.nanoTime()));
+                hold(new Chunk(Arrays.copyOf(buffer, count), records, System.nanoTime()), delayNanos);
                 // A link that is not meant to hold anything must pass a slow receiver's pressure back to the sender.
                 while (MOST_HELD_BYTES - room.availablePermits() > CHUNK_BYTES && delayNanos.applyAsLong(this) == 0) {
                     Thread.sleep(1);
@@ -99,7 +120,6 @@ final class Pipe {
         } catch (IOException | InterruptedException senderGone) {
             // The same as its end.
         }
-        chunks.add(new Chunk(new byte[0], 0, System.nanoTime()));
     }
 
     private int recordsEndingIn(byte[] bytes, int count) {
