@@ -35,6 +35,10 @@ public final class Reports {
         return Sha256.of(cluster.write(Domain.KEY_IN_USE.begin()));
     }
 
+    public static boolean isSettled(byte[] record) {
+        return DirectoryRecord.decode(record) instanceof DirectoryRecord.Settled;
+    }
+
     /** Equal for two reports that say the same thing, however their evidence differs. It checks nothing. */
     public static List<Integer> subjectOf(byte[] record) {
         return switch (DirectoryRecord.decode(record)) {

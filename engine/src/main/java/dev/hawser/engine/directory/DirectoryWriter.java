@@ -57,7 +57,8 @@ public final class DirectoryWriter {
     private final Set<List<Integer>> takenThisSecond = new HashSet<>();
     private byte @Nullable [] firstOrder;
     private boolean publishing;
-    private long reportsDueAt;
+    private boolean onlyMovesWait = true;
+    private long reportsAppendedAt;
 
     public DirectoryWriter(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
         this.loop = loop;
@@ -66,7 +67,7 @@ public final class DirectoryWriter {
         this.sync = sync;
         routes = new ReportRoutes(loop, shards);
         endorsements = new Endorsements(loop.directory);
-        reportsDueAt = loop.now();
+        reportsAppendedAt = loop.now() - loop.timeouts.settling();
     }
 
     public void report(byte[] record) {
@@ -129,6 +130,7 @@ public final class DirectoryWriter {
             append(List.of(certificate), _ -> {});
         } else if (isNew(report)) {
             reports.add(report);
+            onlyMovesWait &= Reports.isSettled(report);
         }
         if (reports.size() == MAX_WAITING_REPORTS) {
             appendReports();
@@ -143,7 +145,8 @@ public final class DirectoryWriter {
     private void appendReports() {
         append(List.copyOf(reports), _ -> {});
         reports.clear();
-        reportsDueAt = loop.now() + loop.timeouts.retry();
+        onlyMovesWait = true;
+        reportsAppendedAt = loop.now();
     }
 
     /** Replies once the records are committed and applied here, with their directory index as the version. */
@@ -229,7 +232,8 @@ public final class DirectoryWriter {
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
         appendFirstOrder();
-        if (!reports.isEmpty() && loop.now() - reportsDueAt >= 0) {
+        long gather = onlyMovesWait ? loop.timeouts.settling() : loop.timeouts.retry();
+        if (!reports.isEmpty() && loop.now() - reportsAppendedAt >= gather) {
             appendReports();
         }
         publish();
