@@ -67,7 +67,7 @@ public final class DirectoryWriter {
         this.sync = sync;
         routes = new ReportRoutes(loop, shards);
         endorsements = new Endorsements(loop.directory);
-        reportsAppendedAt = loop.now() - loop.timeouts.settling();
+        reportsAppendedAt = loop.now() - settlingNanos();
     }
 
     public void report(byte[] record) {
@@ -229,10 +229,15 @@ public final class DirectoryWriter {
         });
     }
 
+    /** Between two records of finished moves. Each makes new routes, which every node and client must check. */
+    private long settlingNanos() {
+        return 2 * loop.timeouts.failure();
+    }
+
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
         appendFirstOrder();
-        long gather = onlyMovesWait ? loop.timeouts.settling() : loop.timeouts.retry();
+        long gather = onlyMovesWait ? settlingNanos() : loop.timeouts.retry();
         if (!reports.isEmpty() && loop.now() - reportsAppendedAt >= gather) {
             appendReports();
         }
