@@ -28,12 +28,16 @@ final class AckTracker {
     /** Acks of entries that have not arrived. With only the newest, a slow replica would never match one. */
     private record Ahead(Ack oldest, @Nullable Ack newest) {}
 
+    /** The seats that have stood aside for the term's first entry, and those of them that are empty. */
+    private record Aside(long firstIndex, int seats, int blank) {}
+
     private final RaftLog log;
     private final Peers peers;
     private final Quorum quorum;
     private final int members;
     private final long[] seats;
     private @Nullable Map<Integer, Ahead> ahead;
+    private @Nullable Aside aside;
 
     /** Starts with no acks, for the chain's newest configuration. */
     AckTracker(RaftLog log, Peers peers) {
@@ -96,6 +100,22 @@ final class AckTracker {
         }
     }
 
+    /** Records that a node has stood aside for the term's first entry, which this replica holds at this index. */
+    void stoodAside(int node, Incarnation incarnation, long firstIndex) {
+        if (Quorum.holdsSeat(seatedIncarnationId(node), incarnation.incarnationId())) {
+            int bit = 1 << (find(node) / WORDS);
+            Aside before = aside == null ? new Aside(firstIndex, 0, 0) : aside;
+            aside = new Aside(firstIndex, before.seats | bit,
+                    before.blank | (incarnation.recoveryStatus() == RecoveryStatus.EMPTY ? bit : 0));
+        }
+    }
+
+    /** Whether a node has acked any entry of this term. */
+    boolean hasAcked(int node) {
+        int at = find(node);
+        return at >= 0 && seats[at + INDEX] > 0;
+    }
+
     /** The incarnation id that the newest configuration seats for a node; 0 if it seats none. */
     long seatedIncarnationId(int node) {
         int at = find(node);
@@ -138,6 +158,9 @@ final class AckTracker {
     /** The highest index that a quorum holds, or the present commit. */
     long committable() {
         long best = log.committedIndex();
+        if (aside != null && aside.firstIndex > best && isHeld(aside.firstIndex)) {
+            best = aside.firstIndex;
+        }
         for (int at = 0; at < seats.length; at += WORDS) {
             if (seats[at + INDEX] > best && isHeld(seats[at + INDEX])) {
                 best = seats[at + INDEX];
@@ -159,7 +182,8 @@ final class AckTracker {
                 blank |= recoveryStatus == RecoveryStatus.EMPTY ? bit : 0;
             }
         }
-        return quorum.isMet(sure, seated, blank);
+        return quorum.isMet(sure, seated, blank) || (aside != null && index == aside.firstIndex
+                && quorum.isMetPassingOver(seated, aside.seats, blank | aside.blank));
     }
 
     private int find(int node) {

@@ -60,6 +60,9 @@ public interface Host {
 
     Blocks blocks();
 
+    /** Whether every node of the cluster knows how to stand aside. */
+    boolean mayPassOver();
+
     /** Whether there is disk space for entries. */
     boolean canAppend();
 

@@ -27,6 +27,11 @@ final class Inbox {
                     follower -> follower.onCopy(from, copy.run()));
             case Message.Resign resign -> fromLeader(replica, from.node(), resign.term(),
                     follower -> follower.onResign(resign));
+            case Message.PassOver passOver -> fromLeader(replica, from.node(), passOver.term(), _ -> {
+                replica.incarnationState().standAside();
+                return null;
+            });
+            case Message.StandAside promise -> PassOver.onStandAside(replica, from.node(), promise);
             case Message.AnnounceTerm announce -> onAnnounceTerm(replica, from.node(), announce);
             case Message.VoteRequest voteRequest -> Voter.onVoteRequest(replica, voteRequest);
             case Message.VoteResponse voteResponse ->

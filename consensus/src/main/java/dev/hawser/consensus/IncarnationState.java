@@ -1,9 +1,13 @@
 package dev.hawser.consensus;
 
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
+import java.util.Objects;
 
 /** Which incarnation a replica is, and how far it can answer for its past. See {@link RecoveryStatus}. */
 final class IncarnationState {
@@ -12,6 +16,8 @@ final class IncarnationState {
     private final RaftLog log;
     private Incarnation incarnation;
     private boolean clearingBlank;
+    /** Whether it has been vouched for, and its log has yet to reach its fence. */
+    private boolean vouchWaits;
 
     IncarnationState(Replica replica, long incarnationId) {
         this.replica = replica;
@@ -38,6 +44,29 @@ final class IncarnationState {
         return seatless ? Incarnation.SEATLESS : incarnation;
     }
 
+    /** The voice for a vote. A vouch counts at once for a log that has reached the fence. */
+    Incarnation voiceFor(Ballot ballot) {
+        return vouchWaits && ballot.last().term() >= replica.hardState().fence()
+                ? new Incarnation(incarnation.incarnationId(), RecoveryStatus.VOUCHED)
+                : incarnation;
+    }
+
+    /** Promises not to count without this term's first entry, so that the entry can commit before it gets here. */
+    void standAside() {
+        long term = replica.term();
+        ElectionCertificate proof = Objects.requireNonNull(replica.hardState().proof());
+        if (incarnation.recoveryStatus().compareTo(RecoveryStatus.VOUCHED) >= 0 || log.lastTerm() == term
+                || proof.ballot().electorate().generation() < host.membership().settledGeneration(replica.shard)) {
+            return;
+        }
+        if (replica.hardState().fence() < term) {
+            replica.save(replica.hardState().withFence(term));
+        }
+        Message promise = new Message.StandAside(replica.shard, term, incarnation);
+        host.afterSync(() -> proof.votes().stream().map(vote -> vote.seal().node())
+                .filter(node -> node != host.self() && !replica.isClosed()).forEach(node -> host.send(node, promise)));
+    }
+
     /** The newest configuration has changed, and {@code before} is what it followed. */
     void configurationChanged(Configuration before) {
         if (before.seats(host.self(), incarnation.incarnationId())
@@ -52,6 +81,7 @@ final class IncarnationState {
     }
 
     void startOver() {
+        vouchWaits = false;
         speakAs(newcomer(host.random()));
     }
 
@@ -60,8 +90,14 @@ final class IncarnationState {
         if (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED || clearingBlank) {
             return;
         }
+        long fence = replica.hardState().fence();
+        if (vouchWaits && log.syncedTerm() >= fence) {
+            vouchWaits = false;
+            speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.VOUCHED));
+        }
         RaftLog.ActiveConfiguration admitting = log.committedActive();
-        if (admitting.control() != null && admitting.configuration().seats(host.self(), incarnation.incarnationId())
+        if (admitting.control() != null && log.committed().term() >= fence
+                && admitting.configuration().seats(host.self(), incarnation.incarnationId())
                 && log.synced().index() >= admitting.index()
                 && host.membership().version() >= admitting.control().directoryVersion()) {
             if (replica.hardState().blank()) {
@@ -79,19 +115,24 @@ final class IncarnationState {
     }
 
     boolean vouch(Vouch vouch) {
-        if (vouch.acceptLoss() && incarnation.recoveryStatus() == RecoveryStatus.EMPTY) {
-            replica.save(replica.hardState().withBlank(false));
+        if (vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.EMPTY || isFenced())) {
+            replica.save(replica.hardState().withBlank(false).withFence(0));
             speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.UNVERIFIED));
             return true;
         }
         if (!vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.UNVERIFIED
                 || incarnation.recoveryStatus() == RecoveryStatus.VOUCHED)) {
+            vouchWaits = isFenced();
             // An incarnation id that has lost its seat is never taken up again.
             speakAs(new Incarnation(incarnation.incarnationId() == vouch.boot() ? vouch.boot() : vouch.incarnationId(),
-                    RecoveryStatus.VOUCHED));
+                    vouchWaits ? RecoveryStatus.UNVERIFIED : RecoveryStatus.VOUCHED));
             return true;
         }
         return false;
+    }
+
+    private boolean isFenced() {
+        return log.syncedTerm() < replica.hardState().fence();
     }
 
     private void speakAs(Incarnation changed) {

@@ -45,6 +45,7 @@ final class Leader implements Role {
     private final StepDown stepDown;
     final HandOver handOver;
     private final ConfChangeSchedule schedule;
+    final PassOver passOver;
 
     Leader(Replica replica, ElectionCertificate proof) {
         this.replica = replica;
@@ -55,6 +56,7 @@ final class Leader implements Role {
         stepDown = new StepDown(replica, this);
         handOver = new HandOver(replica, this);
         schedule = new ConfChangeSchedule(replica, this);
+        passOver = new PassOver(replica, this, proof);
     }
 
     void announce() {
@@ -86,6 +88,7 @@ final class Leader implements Role {
         unsealed.clear();
         if (configurationDue) {
             configurationDue = false;
+            passOver.review();
             boolean opening = head.term() < replica.term();
             Configuration configuration = opening
                     ? AppendRules.opening(log.configuration(), proof.votes())
@@ -227,6 +230,7 @@ final class Leader implements Role {
         for (Progress progress : progresses) {
             progress.tick();
         }
+        passOver.review();
         becomeReady();
         if (schedule.isStepDue()) {
             reviewConfiguration();

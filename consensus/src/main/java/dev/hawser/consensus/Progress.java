@@ -169,14 +169,22 @@ final class Progress implements Backlog {
     /** Whether the members that are ahead of this one make no majority. */
     private boolean isNeededToCommit() {
         Peers peers = host.peers();
+        if (owner.passOver.isNeeded()) {
+            return !replica.quorum().isMajority(this::isAhead);
+        }
         return !replica.quorum().confirms(member -> {
             Progress other = owner.progress(member);
             if (other == null) {
                 return replica.incarnation();
             }
-            boolean ahead = other.sent > sent || (other.sent == sent && member < node);
-            return ahead && peers.healthy(member) && !peers.diskFull(member) ? other.incarnation : null;
+            return isAhead(member) ? other.incarnation : null;
         }, peers);
+    }
+
+    private boolean isAhead(int member) {
+        Progress other = owner.progress(member);
+        return other == null || ((other.sent > sent || (other.sent == sent && member < node))
+                && host.peers().healthy(member) && !host.peers().diskFull(member));
     }
 
     @Override

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one rule for enough voices, used for commits, elections, reads and a leader's own check. Either a majority of
  * the voters are recovered or vouched for, or every voter is present and only a minority have lost their disks. During a
- * joint change each set must satisfy the same one of these by itself.
+ * joint change each set must satisfy the same one of these by itself. For a term's first entry a minority may be present
+ * without holding it: see {@link PassOver}.
  */
 final class Quorum {
     private final Configuration configuration;
@@ -79,6 +80,11 @@ final class Quorum {
     /** The rule itself, for sets of seats. */
     boolean isMet(int sure, int present, int blank) {
         return isMajority(sure) || (isEveryone(present) && isMajority(~blank));
+    }
+
+    /** For a term's first entry, when some have stood aside in place of holding it. */
+    boolean isMetPassingOver(int holding, int aside, int blank) {
+        return isMajority(holding) && isMet(0, holding | aside, blank);
     }
 
     boolean isMajority(IntPredicate nodes) {

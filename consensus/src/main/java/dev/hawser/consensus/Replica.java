@@ -84,7 +84,7 @@ public final class Replica {
             term = proof.ballot().term();
             ackTracker = new AckTracker(log, host.peers());
         }
-        save(new HardState(proof, votedFor, hardState.blank()));
+        save(hardState.withVote(proof, votedFor));
     }
 
     void save(HardState changed) {
@@ -468,6 +468,10 @@ public final class Replica {
 
     public HardState hardState() {
         return hardState;
+    }
+
+    IncarnationState incarnationState() {
+        return incarnationState;
     }
 
     MemberSet members() {

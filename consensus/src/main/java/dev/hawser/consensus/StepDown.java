@@ -39,7 +39,8 @@ final class StepDown {
         if (quorum.confirms(this::reachableIncarnation, peers)) {
             quorateAt = host.now();
         }
-        boolean hopeful = quorum.isEveryone(peers::reachable) || host.now() - electedAt < host.timing().patience();
+        boolean hopeful = (quorum.isEveryone(peers::reachable) && !leader.passOver.wouldHelpANewTerm())
+                || host.now() - electedAt < host.timing().patience();
         return host.now() - quorateAt < (hopeful ? host.timing().patience() * 4 : host.timing().failure());
     }
 

@@ -18,7 +18,7 @@ final class Terms {
         if (newest == null || log.lastTerm() < saved.term()) {
             return saved;
         }
-        return new HardState(newest.proof(), log.lastTerm() == saved.term() ? saved.votedFor() : 0, saved.blank());
+        return saved.withVote(newest.proof(), log.lastTerm() == saved.term() ? saved.votedFor() : 0);
     }
 
     /** Moves to a proof's term, or learns who leads this one. */

@@ -6,7 +6,6 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
-import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.Vote;
 import java.util.function.Consumer;
@@ -32,14 +31,14 @@ final class Voter {
             return rejection;
         }
         Host host = replica.host;
-        Incarnation incarnation = replica.incarnation();
+        Incarnation incarnation = replica.incarnationState().voiceFor(ballot);
         Consumer<Vote> grant = vote -> host.send(ballot.candidate(),
                 new Message.VoteResponse(replica.shard, ballot, vote));
         if (!ballot.preVote()) {
             // Never twice, even for the same node: it may have restarted from an old disk and forgotten that it won.
             if (replica.hardState().votedFor() == 0 && replica.leader() == 0) {
                 replica.save(
-                        new HardState(replica.hardState().proof(), ballot.candidate(), replica.hardState().blank()));
+                        replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
                 host.afterSync(() -> sign(replica, ballot, incarnation, grant));
             }
         } else if (follower.isLed()) {

@@ -201,7 +201,8 @@ final class RestartModel {
         }
         for (int number = 0; number < s[BALLOTS]; number++) {
             int b = ballot(number);
-            if (s[b + CANDIDATE] != 0 && (s[p + TERM] < s[b + OF_TERM] || (s[p + TERM] == s[b + OF_TERM] && s[p + VOTED] == 0))
+            if (s[b + CANDIDATE] != 0
+                    && (s[p + TERM] < s[b + OF_TERM] || (s[p + TERM] == s[b + OF_TERM] && s[p + VOTED] == 0))
                     && isAtLeast(s, s[b + PARENT], s[p + LOG])) {
                 int[] t = s.clone();
                 vote(t, p, b);
@@ -220,8 +221,8 @@ final class RestartModel {
         boolean vouched = s[p + VOUCH_WAITS] == 1
                 && (termOf(s, s[b + PARENT]) >= s[p + FENCE] || !rules.contains(Rule.FENCE_LIMITS_VOUCHED_VOTE));
         s[b + PRESENT] |= 1 << node;
-        s[b + SURE] = s[b + SURE] & ~(1 << node) | (vouched || counts(s, p, s[b + PARENT]) ? 1 << node : 0);
-        s[b + BLANK] = s[b + BLANK] & ~(1 << node) | (s[p + STATUS] == EMPTY ? 1 << node : 0);
+        s[b + SURE] = (s[b + SURE] & ~(1 << node)) | (vouched || counts(s, p, s[b + PARENT]) ? 1 << node : 0);
+        s[b + BLANK] = (s[b + BLANK] & ~(1 << node)) | (s[p + STATUS] == EMPTY ? 1 << node : 0);
         s[b + SEATS + node] = s[p + ID];
     }
 
@@ -402,7 +403,8 @@ final class RestartModel {
     /** No other commit, and no entry of a later term, is on another branch. */
     private boolean isKept(int[] s, int e) {
         for (int other = 1; other < s[ENTRIES]; other++) {
-            if (!holds(s, other, e) && !holds(s, e, other) && (termOf(s, other) > termOf(s, e) || isCommitted(s, other))) {
+            if (!holds(s, other, e) && !holds(s, e, other)
+                    && (termOf(s, other) > termOf(s, e) || isCommitted(s, other))) {
                 return false;
             }
         }
@@ -487,7 +489,7 @@ final class RestartModel {
         if (!add(seen, print == 0 ? 1 : print)) {
             return false;
         }
-        if (++states > seen.length / 4 * 3) {
+        if (++states > seen.length / 4 * 3L) {
             long[] larger = new long[2 * seen.length];
             Arrays.stream(seen).filter(each -> each != 0).forEach(each -> add(larger, each));
             seen = larger;
@@ -496,9 +498,9 @@ final class RestartModel {
     }
 
     private static boolean add(long[] table, long print) {
-        int at = (int) (print >>> 33) & table.length - 1;
+        int at = (int) (print >>> 33) & (table.length - 1);
         while (table[at] != 0 && table[at] != print) {
-            at = at + 1 & table.length - 1;
+            at = (at + 1) & (table.length - 1);
         }
         boolean added = table[at] == 0;
         table[at] = print;

@@ -28,7 +28,9 @@ public record Codec<T>(String name, Class<T> type, BiConsumer<T, WireWriter> wri
                 of(Reply.class, Reply::write, Reply::read),
                 of(SealedBatch.class, SealedBatch::write, in -> SealedBatch.read(cluster, in)),
                 of(Delta.class, Delta::write, in -> Delta.read(cluster, in)),
-                of(HardState.class, HardState::write, HardState::read),
+                // As in its record, whose header ends with the fence.
+                of(HardState.class, (state, out) -> state.write(out.number(state.fence())),
+                        in -> HardState.read(in.number(), in)),
                 of(Topology.class, Topology::write, Topology::read),
                 of(Change.class, Change::write, Change::read),
                 of(Outcome.class, Outcome::write, Outcome::read));

@@ -54,7 +54,10 @@ public final class Samples {
                 values.add(new Frame(world.cluster(),
                         List.of(new Message.RepairRequest(batch.shard(), batch.first().index()),
                                 new Message.RunRepairRequest(batch.shard(), batch.first().index()),
-                                new Message.RepairResponse(batch.shard(), batch))));
+                                new Message.RepairResponse(batch.shard(), batch),
+                                new Message.PassOver(batch.shard(), 2),
+                                new Message.StandAside(batch.shard(), 2,
+                                        boot.engine().replica(batch.shard()).incarnation()))));
             }
 
             @Override

@@ -56,7 +56,7 @@ final class Batches {
     }
 
     static HardState hardState(int shard, long term, int votedFor) {
-        return new HardState(proof(shard, term), votedFor, false);
+        return new HardState(proof(shard, term), votedFor, false, votedFor == 3 ? term : 0);
     }
 
     private static ElectionCertificate proof(int shard, long term) {

@@ -8,6 +8,7 @@ import dev.hawser.consensus.Peers;
 import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.LeaderDemand;
@@ -187,6 +188,11 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public Blocks blocks() {
         return blocks;
+    }
+
+    @Override
+    public boolean mayPassOver() {
+        return loop.directory.level() >= Build.SECOND_LEVEL;
     }
 
     @Override

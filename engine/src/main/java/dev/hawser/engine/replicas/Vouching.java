@@ -50,7 +50,7 @@ public final class Vouching {
     public void eachSecond() {
         if (shards.host.ownVouch() != null
                 && shards.all().stream()
-                        .anyMatch(shard -> shard.replica.incarnation().recoveryStatus() == RecoveryStatus.VOUCHED)) {
+                        .anyMatch(shard -> shard.replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED)) {
             showToAll();
         }
     }

@@ -169,6 +169,8 @@ public final class Gate {
                     : proofs.check(vouched.vouch());
             // It counts only where its root is that of a block which this node has verified.
             case Message.BlockAck _ -> null;
+            // Only a replica can tell whether these are of its term, and from its leader or a seat.
+            case Message.PassOver _,Message.StandAside _ -> null;
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
                 null;

@@ -113,6 +113,12 @@ public sealed interface Message {
     /** The leader gives up its term, and names who should stand first, or 0. */
     record Resign(int shard, long term, int successor) implements ForShard {}
 
+    /** From the leader, at level 2: a majority holds the term's first entry, and the receiver should stand aside. */
+    record PassOver(int shard, long term) implements ForShard {}
+
+    /** The sender has synced a promise to count in no majority for a log that lacks this term's first entry. */
+    record StandAside(int shard, long term, Incarnation incarnation) implements ForShard {}
+
     /** Asks for a seal on this body, to build a checkpoint. */
     record CosignRequest(int shard, CheckpointBody body) implements ForShard {}
 

@@ -28,6 +28,9 @@ final class Durable extends Check {
         } else if (message instanceof Message.BlockAck ack) {
             world.network.blocks.expand(from.node(), ack).values()
                     .forEach(implied -> requireTrueNow(from, (Message.Ack) implied));
+        } else if (message instanceof Message.StandAside promise) {
+            require(from.store().shadow(promise.shard()).syncedHardState.fence() >= promise.term(),
+                    () -> from + " stands aside without having synced its fence: " + Words.of(promise));
         }
     }
 

@@ -47,6 +47,8 @@ final class Landmarks implements Watcher {
             world.reach(Landmark.HAND_OVER, from);
         } else if (message instanceof Message.CheckpointMessage) {
             world.reach(Landmark.CHECKPOINT_SENT, from);
+        } else if (message instanceof Message.StandAside) {
+            world.reach(Landmark.STOOD_ASIDE, from);
         }
     }
 

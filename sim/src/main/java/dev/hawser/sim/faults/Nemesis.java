@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Nemesis implements Watcher {
     private static final List<Landmark> DELICATE = List.of(Landmark.ELECTION, Landmark.VOTE, Landmark.TRUNCATION,
-            Landmark.ALL_MEMBER_ELECTION, Landmark.LEARNERS, Landmark.JOINT_ROSTER, Landmark.MOVE_FINISHED,
+            Landmark.ALL_MEMBER_ELECTION, Landmark.STOOD_ASIDE, Landmark.LEARNERS, Landmark.JOINT_ROSTER,
+            Landmark.MOVE_FINISHED,
             Landmark.DIRECTORY_MOVED, Landmark.HAND_OVER, Landmark.BLANK_CAUGHT_UP, Landmark.BECAME_SURE,
             Landmark.KEY_ADOPTED, Landmark.REPLICA_DROPPED, Landmark.APPENDED);
 

@@ -7,6 +7,8 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
@@ -115,7 +117,7 @@ public final class Liar implements Watcher {
         };
     }
 
-    /** Repairs are rare in an honest run, so their messages are made up from the log. */
+    /** Repairs and standing aside are rare in an honest run, so their messages are made up from the log. */
     @Override
     public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
@@ -123,6 +125,9 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.RepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RunRepairRequest(batch.shard(), batch.first().index()));
             sent(boot, to, new Message.RepairResponse(batch.shard(), batch));
+            sent(boot, to, new Message.PassOver(batch.shard(), batch.first().term()));
+            sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
+                    new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
         }
     }
 

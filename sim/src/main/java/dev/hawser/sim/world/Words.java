@@ -73,6 +73,8 @@ public final class Words {
             case Message.VoteRequest m -> of(m.ballot());
             case Message.VoteResponse m -> of(m.ballot()) + " " + of(m.vote().incarnation());
             case Message.Resign m -> "term " + m.term() + " successor " + m.successor();
+            case Message.PassOver m -> "term " + m.term();
+            case Message.StandAside m -> "term " + m.term() + " " + of(m.incarnation());
             case Message.CosignRequest m -> of(m.body());
             case Message.Cosignature m -> of(m.body());
             case Message.CheckpointMessage m -> of(m.checkpoint().body());

@@ -20,6 +20,7 @@ import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -72,23 +73,23 @@ class DiskFaultsTest {
         });
     }
 
-    /** The first segment has the term's first entry, which a copy of any other is checked against. */
+    /** A copy of an entry is checked against its term's first, which here is found damaged after many others. */
     @Test
-    void repairEndsWhenMoreEntriesAreFoundDamagedThanAreFetchedAtOnceAndTheTermsFirstIsFoundLast() {
+    void repairEndsWhenTheTermsFirstEntryIsFoundDamagedLast() {
         Stage.play(s -> {
-            for (int i = 0; i < 60; i++) {
+            List<String> early = segments(s.c);
+            for (int i = 0; i < 120; i++) {
                 s.commit();
             }
             s.settle();
             Stage.Dam copies = s.dam(Message.RepairResponse.class, s.c);
-            List<String> old = s.c.disk.names().stream().filter(name -> name.startsWith("log-")).toList();
+            List<String> all = segments(s.c);
             s.c.markRotten();
-            old.subList(1, old.size() - 1).forEach(file -> zero(s.c, file));
-            s.until("the scrub has met the damage", () -> s.report(s.c).damaged());
-            s.run(4 * SECOND);
-            zeroFirstSegment(s.c);
+            all.subList(early.size(), all.size() - 2).forEach(file -> zero(s.c, file));
+            s.until("many entries are asked for", () -> copies.held.size() > 32);
+            early.forEach(file -> zero(s.c, file));
             copies.remove();
-            s.until("all is repaired", () -> !s.c.disk.names().contains(old.getFirst()) && !s.report(s.c).damaged());
+            s.until("all is repaired", () -> Collections.disjoint(segments(s.c), early) && !s.report(s.c).damaged());
             LongStream.rangeClosed(1, s.last(s.c).index())
                     .forEach(index -> assertNotNull(s.c.boot().store().run(0, index)));
         });
@@ -108,8 +109,12 @@ class DiskFaultsTest {
         });
     }
 
+    private static List<String> segments(Machine node) {
+        return node.disk.names().stream().filter(name -> name.startsWith("log-")).toList();
+    }
+
     private static String zeroFirstSegment(Machine node) {
-        String first = node.disk.names().stream().filter(name -> name.startsWith("log-")).findFirst().orElseThrow();
+        String first = segments(node).getFirst();
         node.markRotten();
         zero(node, first);
         return first;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One record of the log. Its address is its offset in the log as first written, and never changes.
  *
  * @param incarnation which of the node's replicas of that shard; a dropped replica's number is never used again
- * @param number a committed index, or a note's number
+ * @param number a committed index, a note's number, or a promise's fence
  * @param bytes the whole record, header included
  * @param storedBytes what it takes of the log, which is less if it has a {@link SharedEnd}
  */

@@ -161,10 +161,14 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             }
             HardState hardState = replica.hardStateAt() == StoredReplica.NOWHERE
                     ? HardState.BLANK
-                    : HardState.read(new WireReader(recordAt(replica, replica.hardStateAt()).body()));
+                    : hardStateIn(recordAt(replica, replica.hardStateAt()));
             return new SavedReplica(hardState.withBlank(hardState.blank() || replica.lostData()), replica.committed(),
                     tail,
                     controls, lastBatchAt == StoredReplica.NOWHERE ? null : runAt(replica, lastBatchAt).signedHead());
+        }
+
+        private static HardState hardStateIn(LogRecord record) {
+            return HardState.read(record.number(), new WireReader(record.body()));
         }
 
         private SealedBatch runAt(StoredReplica.Image replica, long address) {

@@ -125,7 +125,7 @@ public final class RecordWriter {
         StoredReplica replica = catalog.findOrCreate(shard);
         replica.hardState = hardState;
         hardState.write(begin());
-        replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, 0));
+        replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, hardState.fence()));
     }
 
     public void commit(int shard, long index) {

@@ -1,0 +1,189 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.storage.disk.SimulatedDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a majority has restarted, members that are behind promise not to count, and the others go on without them. */
+class StandingAsideTest {
+    /** No entry of shard 0 reaches these, as if their copies took for ever. */
+    private static Stage.Dam starve(Stage s, Machine... machines) {
+        return s.dam((_, to, message) -> Stage.ids(machines).contains(to)
+                && (message instanceof Message.Append || message instanceof Message.Copy)
+                && ((Message.ForShard) message).shard() == 0);
+    }
+
+    private static void restart(List<Machine> machines) {
+        machines.forEach(Machine::cutPower);
+        machines.forEach(Machine::start);
+    }
+
+    private static RecoveryStatus status(Stage s, Machine machine) {
+        return s.replica(machine).incarnation().recoveryStatus();
+    }
+
+    /** With three restarts, the leader and one other have been running all along. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 3})
+    void writesDoNotWaitForAnEmptyAndAnOldDisk(int restarted) {
+        Stage.play(s -> {
+            SimulatedDisk old = s.d.disk.copy();
+            s.isolate(s.a, s.b);
+            Reply.Appended x = s.commit(s.c, s.d, s.e);
+            s.network.heal();
+            s.settle();
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            starve(s, s.d, s.e);
+            s.d.restore(old);
+            s.e.wipe();
+            restart(s.nodes.subList(5 - restarted, 5));
+
+            s.within(8 * SECOND, "the shard takes writes",
+                    () -> Stream.of(s.a, s.b, s.c).anyMatch(each -> s.replica(each).takesProposals()));
+            assertEquals(x.version() + 1, s.commit(s.a, s.b, s.c).version());
+            assertEquals(x.version() + 1, s.read(s.c, null).head());
+            assertEquals(List.of(RecoveryStatus.UNVERIFIED, RecoveryStatus.EMPTY),
+                    List.of(status(s, s.d), status(s, s.e)));
+            assertRefused(s.ask(s.d, s.newRead(null)), ErrorCode.UNAVAILABLE, ErrorCode.BEHIND);
+        });
+    }
+
+    @Test
+    void anEmptyMemberOfAShardThatHasMovedStandsAside() {
+        Stage.play(7, 1, s -> {
+            Machine[] moved = {s.a, s.b, s.c, s.nodes.get(5), s.nodes.get(6)};
+            s.moveAndWait(moved);
+            s.settle();
+            starve(s, moved[4]);
+            moved[4].wipe();
+            restart(s.nodes);
+            s.commit(s.a, s.b, s.c, moved[3]);
+        });
+    }
+
+    @Test
+    void nothingCommitsUntilEveryoneHoldsTheEntryOrHasStoodAside() {
+        Stage.play(s -> {
+            s.isolate(s.d, s.e);
+            s.commit(s.a);
+            starve(s, s.d, s.e);
+            Stage.Dam promises = s.dam((from, _, message) -> from.machine.equals(s.e)
+                    && message instanceof Message.StandAside promise && promise.shard() == 0);
+            s.nodes.forEach(Machine::cutPower);
+            s.network.heal();
+            s.nodes.forEach(Machine::start);
+            s.until("E stands aside", () -> !promises.held.isEmpty());
+            Message.StandAside real = (Message.StandAside) promises.held.getFirst().message();
+            Incarnation unseated = new Incarnation(real.incarnation().incarnationId() + 1, RecoveryStatus.UNVERIFIED);
+            for (Machine holder : List.of(s.a, s.b, s.c)) {
+                s.deliver(s.e, holder, new Message.StandAside(0, real.term(), unseated));
+                s.deliver(s.e, holder, new Message.StandAside(0, real.term() - 1, real.incarnation()));
+            }
+            s.never(3 * SECOND, "a member recovers",
+                    () -> s.nodes.stream().anyMatch(each -> status(s, each) == RecoveryStatus.RECOVERED));
+            promises.remove();
+            s.commit(s.a, s.b, s.c);
+        });
+    }
+
+    /**
+     * The first processes of D and E run on, cut off, under their old seats. If C counted without the new term's entries,
+     * the three would be a majority.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatStoodAsideMakesNoMajorityWithOldSeatsEvenIfItIsVouchedFor(boolean restartsAgain) {
+        Stage.play(s -> {
+            List<Machine> twins = Stream.of(s.d, s.e).map(s.world::addTwin).toList();
+            twins.getFirst().restore(s.d.disk.copy());
+            twins.getLast().restore(s.e.disk.copy());
+            s.isolate(s.d, s.e);
+            starve(s, s.c);
+            s.dam((_, _, message) -> message instanceof Message.VoteRequest request && request.shard() == 0
+                    && request.ballot().candidate() == s.c.node);
+            restart(List.of(s.a, s.b, s.c));
+            twins.forEach(Machine::start);
+            s.commit(s.a, s.b, twins.getFirst(), twins.getLast());
+            s.assume(s.last(s.c).equals(s.last(s.d)));
+
+            s.network.heal();
+            s.isolate(s.c, s.d, s.e);
+            if (restartsAgain) {
+                restart(List.of(s.c));
+                s.run(SECOND);
+            }
+            s.operator.vouch(s.c.boot(), false);
+            s.never(10 * SECOND, "C and the old D and E elect a leader", () -> s.anyLeads(s.c, s.d, s.e));
+            assertRefused(s.ask(s.d, s.newRead(null)), ErrorCode.UNAVAILABLE, ErrorCode.BEHIND);
+            s.world.scrap(s.d);
+            s.world.scrap(s.e);
+        });
+    }
+
+    /** C is seated by a commit that it has not heard of, and hears of it only after it has stood aside. */
+    @Test
+    void anOlderCommitThatSeatsItDoesNotRecoverAMemberThatStoodAside() {
+        Stage.play(s -> {
+            Stage.Dam news = s.dam((from, to,
+                    message) -> to == s.c.node && (message instanceof Message.CheckpointMessage
+                            || message instanceof Message.Cosignature
+                            || (message instanceof Message.Ack ack && ack.shard() == 0)));
+            restart(List.of(s.c));
+            s.until("C's seat commits", () -> s.replica(s.a).log().committedConfiguration().seats(s.c.node,
+                    s.replica(s.c).incarnation().incarnationId()));
+            s.until("C is sent a proof of that",
+                    () -> news.held.stream()
+                            .anyMatch(held -> held.message() instanceof Message.CheckpointMessage proof
+                                    && proof.shard() == 0
+                                    && proof.checkpoint().body().position().equals(s.last(s.c))));
+            List<Message> proofs = news.held.stream().map(Stage.Dam.Held::message)
+                    .filter(Message.CheckpointMessage.class::isInstance).toList();
+            starve(s, s.c);
+            restart(s.allBut(s.c));
+            s.commit(s.a, s.b, s.d, s.e);
+            assertTrue(s.replica(s.c).hardState().fence() > s.last(s.c).term());
+
+            proofs.forEach(proof -> s.deliver(s.a, s.c, proof));
+            s.until("C commits its seat", () -> s.committed(s.c) == s.last(s.c).index());
+            s.never(SECOND, "C recovers", () -> status(s, s.c) == RecoveryStatus.RECOVERED);
+        });
+    }
+
+    @Test
+    void aVouchForAMemberThatStoodAsideElectsOneThatHoldsTheEntry() {
+        Stage.play(s -> {
+            s.isolate(s.d, s.e);
+            s.commit(s.a);
+            Stage.Dam copies = starve(s, s.d, s.e);
+            s.nodes.forEach(Machine::cutPower);
+            s.network.heal();
+            s.nodes.forEach(Machine::start);
+            Reply.Appended x = s.commit(s.a, s.b, s.c);
+
+            List<Machine> left = List.of(s.c, s.d, s.e);
+            s.a.cutPower();
+            s.b.cutPower();
+            restart(left);
+            copies.remove();
+            s.run(SECOND);
+            assertFalse(s.anyLeads(s.c, s.d, s.e));
+            left.forEach(each -> s.operator.vouch(each.boot(), false));
+            assertEquals(x.version() + 1, s.commit(s.c, s.d, s.e).version());
+        });
+    }
+}
