@@ -101,6 +101,29 @@ class StandingAsideTest {
         });
     }
 
+    /** No leader asks so early, but the rule does not rest on that. */
+    @Test
+    void promisesMakeNoMajorityOfHolders() {
+        Stage.play(s -> {
+            s.isolate(s.c, s.d, s.e);
+            s.send(s.a, s.newAppend());
+            s.run(SECOND / 5);
+            s.assume(s.last(s.b).index() > s.last(s.c).index());
+            starve(s, s.c, s.d, s.e);
+            s.nodes.forEach(Machine::cutPower);
+            s.network.heal();
+            s.nodes.forEach(Machine::start);
+            s.until("A or B leads", () -> s.anyLeads(s.a, s.b));
+            s.run(SECOND / 10);
+            Machine leader = s.anyLeads(s.a) ? s.a : s.b;
+            for (Machine behind : List.of(s.c, s.d, s.e)) {
+                s.deliver(leader, behind, new Message.PassOver(0, s.replica(leader).term()));
+            }
+            s.never(2 * SECOND, "two copies commit", () -> status(s, leader) == RecoveryStatus.RECOVERED);
+            assertEquals(s.replica(leader).term(), s.replica(s.e).hardState().fence());
+        });
+    }
+
     /**
      * The first processes of D and E run on, cut off, under their old seats. If C counted without the new term's entries,
      * the three would be a majority.
