@@ -158,11 +158,16 @@ public final class Sockets {
         return result;
     }
 
+    /** For a socket to an address that is already resolved. */
+    public static Bootstrap bootstrap(EventLoop loop, int connectMillis) {
+        return new Bootstrap().group(loop).disableResolver()
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true).option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis);
+    }
+
     private static Channel connect(EventLoop loop, SslContext tls, InetSocketAddress remote, int connectMillis,
             Consumer<Secured> opened, Consumer<Throwable> failed) {
-        ChannelFuture connecting = new Bootstrap().group(loop).disableResolver()
-                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.TCP_NODELAY, true).option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
+        ChannelFuture connecting = bootstrap(loop, connectMillis)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -10,6 +10,7 @@ import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Access;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,7 +148,8 @@ public final class BenchCommand extends HawserCommand {
             if (via == Via.CLIENT) {
                 return runner.measure(client::send, load.readBack(), watch, auditor);
             }
-            try (HttpDriver http = new HttpDriver(profile.tls(), streams.greeting(),
+            try (HttpDriver http = new HttpDriver(SslContextBuilder.forClient().trustManager(profile.roots()).build(),
+                    streams.greeting(),
                     threads(requests / HTTP_REQUESTS_A_THREAD),
                     options.timeout(), connections != null
                             ? connections

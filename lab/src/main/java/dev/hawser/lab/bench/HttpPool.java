@@ -3,8 +3,11 @@ package dev.hawser.lab.bench;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Sockets;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -13,7 +16,9 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Objects;
@@ -54,23 +59,30 @@ final class HttpPool {
 
     /** Keeps one more connection to {@code address}, dialling again whenever it fails. Returns the first attempt. */
     CompletableFuture<?> keepConnected(String address) {
-        CompletableFuture<CompletableFuture<Reply>> attempt = Sockets.dial(loop, tls, address, CONNECT_MILLIS,
-                secured -> {
-                    Connection connection = new Connection(secured.channel(), address);
-                    secured.channel().pipeline().addLast(new HttpClientCodec(4096, 8192, RESPONSE_BYTES),
-                            new HttpObjectAggregator(RESPONSE_BYTES), connection);
-                    open.add(connection);
-                    CompletableFuture<Reply> greeted = new CompletableFuture<>();
-                    connection.begin(new Exchange(greeting,
-                            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_MILLIS), greeted::complete));
-                    return greeted;
-                });
-        attempt.whenComplete((_, failure) -> {
-            if (failure != null) {
-                redial(address);
+        CompletableFuture<Reply> greeted = new CompletableFuture<>();
+        InetSocketAddress remote = Addresses.resolve(address);
+        SslHandler secured = tls.newHandler(ByteBufAllocator.DEFAULT, remote.getHostString(), remote.getPort());
+        ChannelFuture connecting = Sockets.bootstrap(loop, CONNECT_MILLIS).handler(secured).connect(remote);
+        Channel channel = connecting.channel();
+        connecting.addListener(done -> {
+            if (!done.isSuccess()) {
+                greeted.completeExceptionally(done.cause());
             }
         });
-        return attempt.thenCompose(greeted -> greeted);
+        channel.closeFuture().addListener(_ -> redial(address));
+        secured.handshakeFuture().addListener(done -> {
+            if (!done.isSuccess()) {
+                greeted.completeExceptionally(done.cause());
+                return;
+            }
+            Connection connection = new Connection(channel, address);
+            channel.pipeline().addLast(new HttpClientCodec(4096, 8192, RESPONSE_BYTES),
+                    new HttpObjectAggregator(RESPONSE_BYTES), connection);
+            open.add(connection);
+            connection.begin(new Exchange(greeting, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CONNECT_MILLIS),
+                    greeted::complete));
+        });
+        return greeted;
     }
 
     void send(Request request, long deadline, Consumer<Reply> onReply) {
@@ -147,7 +159,6 @@ final class HttpPool {
         public void channelInactive(ChannelHandlerContext context) {
             open.remove(this);
             idle.remove(this);
-            redial(address);
             if (current != null) {
                 current.onReply().accept(Reply.Failure.of(
                         current.request() instanceof Request.Append ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
