@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FailureDetector {
     private static final long LONGEST_DELAY_NANOS = 60_000_000_000L;
+    /** A machine with less room than this may be late with any heartbeat. */
+    private static final double NO_ROOM = 0.05;
     /** The two clocks are not read at one instant. */
     private static final long CLOCK_NOISE_NANOS = 1_000_000;
 
@@ -34,8 +36,9 @@ public final class FailureDetector {
         void markAllDue();
     }
 
-    /** {@code at} is by the ordinary clock, and {@code awakeAt} by the one that pauses stop. */
-    private record Heard(Heartbeat heartbeat, long at, long awakeAt, Delays roundTrips, long usualRoundTrip) {}
+    /** {@code at} is by the ordinary clock, and the other two times by the one that pauses stop. */
+    private record Heard(Heartbeat heartbeat, long at, long awakeAt, long irregularUntil, Delays roundTrips,
+            long usualRoundTrip) {}
 
     private final Loop loop;
     private final long boot;
@@ -101,13 +104,31 @@ public final class FailureDetector {
             long usual = before != null && now - before.at < loop.timeouts.heartbeatBurst()
                     ? before.usualRoundTrip
                     : Math.max(roundTrips.add(roundTrip), roundTrips.lately() / 2);
-            heard.put(from.node(), new Heard(heartbeat, now, loop.platform.awakeNanos(), roundTrips, usual));
+            long awake = loop.platform.awakeNanos();
+            heard.put(from.node(), new Heard(heartbeat, now, awake, irregularUntil(before, awake), roundTrips, usual));
             if (before == null || isUp(before.heartbeat) != isUp(heartbeat)) {
                 alert();
             }
         } catch (MalformedException e) {
             loop.counters.rejections().count(from.node(), Rejection.MALFORMED);
         }
+    }
+
+    /** A gap of half the usual patience is a warning. One beyond all patience was an outage, and says nothing. */
+    private long irregularUntil(@Nullable Heard before, long awake) {
+        if (before == null) {
+            return awake;
+        }
+        long gap = awake - before.awakeAt;
+        return gap > loop.timeouts.silence() / 2 && gap < loop.timeouts.failure()
+                ? awake + loop.timeouts.irregularFor()
+                : before.irregularUntil;
+    }
+
+    /** Where heartbeats are likely to be late with no fault, their silence gets the whole timeout. */
+    private long patience(Heard last) {
+        boolean unsteady = last.irregularUntil - last.awakeAt > 0 || last.heartbeat.condition().room() < NO_ROOM;
+        return unsteady ? loop.timeouts.failure() : loop.timeouts.silence();
     }
 
     private static boolean isUp(Heartbeat heartbeat) {
@@ -141,7 +162,7 @@ public final class FailureDetector {
     }
 
     private boolean isRecent(@Nullable Heard last, long awake) {
-        return last != null && awake - last.awakeAt < loop.settings.silenceNanos();
+        return last != null && awake - last.awakeAt < patience(last);
     }
 
     /** Renews the view, and what this node says of itself. It stirs the replicas that could see a difference. */
@@ -165,7 +186,7 @@ public final class FailureDetector {
                 hops = last.heartbeat.hearsYou() ? Math.min(hops, last.heartbeat.directoryHops() + 1) : hops;
             }
         }
-        anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > loop.settings.silenceNanos() * 3 / 4);
+        anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > patience(last) * 3 / 4);
         noteStaleness(recent);
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
         clientAccess.review(heartbeats);
@@ -187,7 +208,7 @@ public final class FailureDetector {
     /** Trust expires by the ordinary clock, so it must not be renewed on a heartbeat that pauses have kept recent. */
     private void noteStaleness(List<Heard> recent) {
         long now = loop.now();
-        if (now - viewedAt > loop.settings.silenceNanos()) {
+        if (now - viewedAt > loop.timeouts.silence()) {
             heartbeatsStaleUntil = now + loop.timeouts.staleAfterPause();
         } else if (!mayBeStale() && recent.stream().anyMatch(last -> now - last.at > loop.settings.failureNanos())) {
             heartbeatsStaleUntil = now + loop.timeouts.tick(false);

@@ -6,6 +6,7 @@ import dev.hawser.engine.loop.Timeouts;
 import dev.hawser.storage.Store;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
 /**
@@ -20,7 +21,7 @@ public final class SelfCheck {
     public static final long ROOM_MEMORY_NANOS = 8_000_000_000L;
     /** With less room than this, appends begin to queue for the cores. */
     public static final double TIGHT_ROOM = 0.25;
-    /** How far a node's room must be below its peers' mean for it to be busy. */
+    /** How far a node's room must be below its peers' usual one for it to be busy. */
     public static final double BUSY_MARGIN = 0.12;
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
@@ -132,10 +133,19 @@ public final class SelfCheck {
                     ? NodeHealth.SLOW_LINKS
                     : delay == syncDelay ? NodeHealth.SLOW_DISK : NodeHealth.PAUSES;
         }
-        double usualRoom = peers.stream().mapToDouble(Condition::room).average().orElse(Double.NaN);
+        double usualRoom = usualRoom(peers.stream().mapToDouble(Condition::room));
         // It stays busy until it has made up half of the margin.
         double margin = previous == NodeHealth.BUSY ? BUSY_MARGIN / 2 : BUSY_MARGIN;
         return room < TIGHT_ROOM && room < usualRoom - margin ? NodeHealth.BUSY : NodeHealth.WELL;
+    }
+
+    /** The median, so that one liar makes nobody busy. It is NaN if there are none, or one does not say. */
+    public static double usualRoom(DoubleStream rooms) {
+        double[] sorted = rooms.sorted().toArray();
+        int count = sorted.length;
+        return count == 0 || Double.isNaN(sorted[count - 1])
+                ? Double.NaN
+                : (sorted[(count - 1) / 2] + sorted[count / 2]) / 2;
     }
 
     /** As a node is that compiles its code and catches up at once. The work of leading would swamp it. */

@@ -7,7 +7,6 @@ import java.util.concurrent.TimeUnit;
  * One node's tuning. No setting weakens a promise.
  *
  * @param failureMillis how long a stuck loop or disk is waited for, and the unit of every other timer
- * @param silenceMillis how long a node whose heartbeats have stopped is waited for
  * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
  * @param tailBytes the heap that one peer's uncommitted entries may take
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param leaderRate the 2 KB entries a second that this node can lead with time to spare; 0 asks that all members lead
  * @param cores this node's share of the machine
  */
-public record Settings(int node, long failureMillis, long silenceMillis, long repairGraceMillis, long queueBytes,
+public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes,
         long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate, double cores) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
@@ -34,13 +33,12 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
         if (cores >= 2) {
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
             long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
-            return new Settings(node, failureMillis, failureMillis * 2 / 3, repairGraceMillis, queueBytes, tailBytes,
+            return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
                     1200, busyRate, false, 0, cores);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
-        // Its heartbeats share that core with all its other work, so its peers get the whole timeout too.
-        return new Settings(node, failureMillis, failureMillis, repairGraceMillis,
+        return new Settings(node, failureMillis, repairGraceMillis,
                 Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true, 0,
                 cores);
     }
@@ -51,7 +49,7 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
      * cannot lead alone, and a leader takes seconds to add. Turn it on for a steady load: journal/few-leaders.md.
      */
     public Settings withLeaderRate(long rate) {
-        return new Settings(node, failureMillis, silenceMillis, repairGraceMillis, queueBytes, tailBytes,
+        return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
                 maxLingerMicros, busyRate, syncBeforeSend, rate, cores);
     }
 
@@ -62,10 +60,6 @@ public record Settings(int node, long failureMillis, long silenceMillis, long re
     /** At 32 bytes each. For a large node, about as many as its peers make in 40 s at full load. */
     public int rememberedSignatures() {
         return Math.clamp(queueBytes / 256, SealChecker.FEW_SIGNATURES, 1 << 17);
-    }
-
-    public long silenceNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(silenceMillis);
     }
 
     public long failureNanos() {

@@ -39,6 +39,16 @@ public record Timeouts(long failure) {
         return failure / 6;
     }
 
+    /** How long a peer whose heartbeats have been regular is waited for, once they stop. It is four of them. */
+    public long silence() {
+        return failure * 2 / 3;
+    }
+
+    /** For how long one late heartbeat makes a peer irregular. */
+    public long irregularFor() {
+        return failure * 50;
+    }
+
     /** How long it takes to hear that a trouble which this node has just met has struck its peers too. */
     public long news() {
         return failure / 2;

@@ -154,8 +154,8 @@ public final class Balancer {
 
     private @Nullable Transfer relief(HostedShard shard, HandOver handOver, List<Integer> members) {
         double mine = rooms.of(loop.self());
-        double usual = members.stream().filter(node -> node != loop.self() && view.healthy(node)).mapToDouble(rooms::of)
-                .average().orElse(mine);
+        double usual = SelfCheck.usualRoom(
+                members.stream().filter(node -> node != loop.self() && view.healthy(node)).mapToDouble(rooms::of));
         // The verdict outlasts its cause, so it is no reason by itself.
         if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN) || !rooms.isWorthMoving(shard.id)) {
             return null;

@@ -131,6 +131,15 @@ class BalanceTest {
     }
 
     @Test
+    void oneNodeThatClaimsToBeIdleDrawsNoShard() {
+        play(boxes -> {
+            boxes.s.nodes.forEach(node -> boxes.idle.put(node, 0.15 + COST * boxes.led(node)));
+            boxes.idle.put(boxes.s.e, 2.0);
+            assertEquals(0, boxes.movesIn(30));
+        });
+    }
+
+    @Test
     void whenAllAreAsBusyNothingMoves() {
         play(boxes -> {
             boxes.s.nodes.forEach(node -> boxes.idle.put(node, 0.03 + COST * boxes.led(node)));

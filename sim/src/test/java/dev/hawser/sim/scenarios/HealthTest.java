@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -110,6 +111,30 @@ class HealthTest {
             assertEquals(elections, count(s, Counters.Kind.ELECTIONS_WON));
             assertTrue(count(s, Counters.Kind.HAND_OVERS_TAKEN) > SHARDS / 5);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatIsFullOrHasBeenLateGetsTheWholeTimeout(boolean full) {
+        Stage.play(5, SHARDS, s -> {
+            if (full) {
+                s.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(1, 0, 0.1)));
+                s.run(20 * SECOND);
+            } else {
+                s.run(5 * SECOND);
+                pause(s, s.a, 250 * MILLI);
+            }
+            long before = terms(s);
+            pause(s, s.a, 470 * MILLI);
+            assertEquals(before, terms(s));
+        });
+    }
+
+    private static void pause(Stage s, Machine node, long nanos) {
+        node.boot().pause(true);
+        s.run(nanos);
+        node.boot().pause(false);
+        s.run(2 * SECOND);
     }
 
     @Test
