@@ -18,11 +18,10 @@ final class Candidate {
     private final Replica replica;
     private final Host host;
     private final Map<Integer, Vote> votes = new TreeMap<>();
-    private final Elections.Cause cause;
+    private Elections.Cause cause = Elections.Cause.NO_WINNER;
     private Ballot ballot;
 
-    Candidate(Replica replica, Elections.Cause cause) {
-        this.cause = cause;
+    Candidate(Replica replica) {
         this.replica = replica;
         host = replica.host;
         ballot = preBallot();
@@ -55,6 +54,8 @@ final class Candidate {
         }
         ElectionCertificate proof = new ElectionCertificate(ballot, electing);
         if (ballot.preVote()) {
+            // Not before, since a heartbeat can overtake the resignation that names this replica.
+            cause = follower.electionTimer.cause();
             host.elections().began(replica.shard, cause, replica.leader());
         } else {
             host.elections().won(cause);

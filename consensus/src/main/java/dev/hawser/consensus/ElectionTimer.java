@@ -146,12 +146,12 @@ final class ElectionTimer {
         long wait = host.timing().retry() << Math.min(failures++, MAX_BACKOFF_STEPS);
         holdUntil(host.now() + withJitter(wait));
         if (campaign == null || !campaign.canGoOn()) {
-            campaign = new Candidate(replica, cause());
+            campaign = new Candidate(replica);
         }
         campaign.start();
     }
 
-    private Elections.Cause cause() {
+    Elections.Cause cause() {
         int leader = replica.leader();
         if (resigned) {
             return namedSuccessor ? Elections.Cause.HAND_OVER : Elections.Cause.RESIGNED;

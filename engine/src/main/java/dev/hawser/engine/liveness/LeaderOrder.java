@@ -1,6 +1,7 @@
 package dev.hawser.engine.liveness;
 
 import dev.hawser.consensus.Replica;
+import dev.hawser.engine.liveness.NodeHealth.Standing;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
@@ -20,7 +21,13 @@ public final class LeaderOrder {
 
     public LeaderOrder(FailureDetector view) {
         this.view = view;
-        bestFirst = Comparator.comparing(node -> view.health(node).standing(), Comparator.reverseOrder());
+        bestFirst = Comparator.comparing(this::standing, Comparator.reverseOrder());
+    }
+
+    /** A busy member takes its share of a failover, since elections that crowd onto the others are slow, and split. */
+    private Standing standing(int node) {
+        Standing standing = view.health(node).standing();
+        return standing == Standing.BUSY ? Standing.ABLE : standing;
     }
 
     /** The voters that are staying, whatever their health. The first is the shard's home. */

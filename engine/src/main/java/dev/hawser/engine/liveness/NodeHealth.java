@@ -40,7 +40,7 @@ public enum NodeHealth {
         }
     }
 
-    /** The order of succession, worst first. It leaves out what comes and goes too fast for members to agree on. */
+    /** How bad a verdict is, worst first. It leaves out what comes and goes too fast for members to agree on. */
     public enum Standing {
         DOWN, CANNOT_SERVE, SLOW, BUSY, ABLE
     }

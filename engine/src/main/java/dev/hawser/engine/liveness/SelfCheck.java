@@ -69,8 +69,9 @@ public final class SelfCheck {
             List<Condition> peers) {
         long now = loop.now();
         measure(vitals, paused, usualRoundTrip, peers);
-        // A pause is noticed only after its first 10 to 30 ms.
-        long pause = 2 * pauses.add(paused, now);
+        // A pause is noticed only after its first 10 to 30 ms. Shorter ones come in runs on a machine that is well.
+        long habitual = 2 * pauses.add(paused, now);
+        long pause = habitual < timeouts.harmlessPause() ? 0 : habitual;
         long delay = Math.max(pause, Math.max(roundTrip, syncDelay));
         long lateness = latenesses.add(vitals.late());
         if (vitals.isQueueing(timeouts) || delay > timeouts.failure()) {

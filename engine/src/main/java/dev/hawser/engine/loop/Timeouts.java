@@ -74,6 +74,11 @@ public record Timeouts(long failure) {
         return failure / 7;
     }
 
+    /** Pauses shorter than this cost less than handing shards over and back. */
+    public long harmlessPause() {
+        return failure / 15;
+    }
+
     /** A loop that is no later than this has time to spare. */
     public long punctual() {
         return failure / 300;
