@@ -130,6 +130,10 @@ public final class Index {
                 return true;
             }
         }
+        // Each file costs a cache miss. Taken together they overlap, and storing the sum keeps the compiler from dropping them.
+        for (IndexTable table : view.tables) {
+            row[0] += table.section(section).peek(first);
+        }
         for (IndexTable table : view.tables) {
             if (table.section(section).find(first, second, version, row)) {
                 return true;

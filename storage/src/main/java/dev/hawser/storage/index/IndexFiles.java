@@ -4,7 +4,6 @@ import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import java.io.IOException;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -90,7 +89,7 @@ public final class IndexFiles {
         if (!memtable.isEmpty()) {
             TableBuilder builder = writing;
             if (builder == null) {
-                builder = start(0, memtable::count, section -> sortedRows(memtable, section));
+                builder = start(0, memtable::count, memtable::sorted);
             }
             writing = null; // A step that fails abandons its builder.
             IndexTable table = step(builder);
@@ -107,18 +106,6 @@ public final class IndexFiles {
 
     private List<TableBuilder> builders() {
         return Stream.concat(Stream.ofNullable(writing), merges.values().stream().map(Merge::builder)).toList();
-    }
-
-    private static TableBuilder.Rows sortedRows(Memtable memtable, Section section) {
-        IntBuffer order = IntBuffer.wrap(memtable.sorted(section));
-        long[] words = memtable.words(section);
-        return writer -> {
-            if (!order.hasRemaining()) {
-                return false;
-            }
-            writer.add(words, order.get());
-            return true;
-        };
     }
 
     /** Starts the merges that are due and have room, and returns whether any is under way. */

@@ -1,7 +1,5 @@
 package dev.hawser.storage.index;
 
-import java.util.Arrays;
-
 /** The newest index rows, in a few flat arrays that the garbage collector need not trace. */
 public final class Memtable {
     static final int BYTES_PER_ROW = 170;
@@ -16,6 +14,9 @@ public final class Memtable {
     private final RowHash eventHash;
     private int slotCount;
     private int eventCount;
+    /** Stored, so that the compiler keeps the reads whose cache misses are meant to overlap. */
+    @SuppressWarnings("UnusedVariable")
+    private int peeked;
 
     Memtable(int capacity) {
         this.capacity = capacity;
@@ -43,25 +44,34 @@ public final class Memtable {
             slots[at] = Section.firstSlotWord(incarnation, index);
             slots[at + 1] = Section.secondSlotWord(incarnation, index);
             System.arraycopy(words, from, slots, at + 2, Location.WORDS);
-            slotHash.put(slotCount++);
-
-            long count = words[from + BatchSummary.EVENTS_AT];
-            for (long event = 0; event < count; event++, keyAt += 2) {
-                at = eventCount * Section.VERSIONS.words;
+            int count = (int) words[from + BatchSummary.EVENTS_AT];
+            for (int event = 0; event < count; event++, keyAt += 2) {
+                at = (eventCount + event) * Section.VERSIONS.words;
                 versions[at] = words[from + BatchSummary.STREAM_AT];
                 versions[at + 1] = Section.secondWord(words[from + BatchSummary.STREAM_AT + 1], incarnation);
                 versions[at + 2] = words[from + BatchSummary.VERSION_AT] + event;
                 versions[at + 3] = index;
-                versionHash.put(eventCount);
-                at = eventCount * Section.EVENTS.words;
+                at = (eventCount + event) * Section.EVENTS.words;
                 events[at] = words[keyAt];
                 events[at + 1] = Section.secondWord(words[keyAt + 1], incarnation);
                 events[at + 2] = index;
-                eventHash.put(eventCount++);
             }
-            if (count > 0) {
-                headHash.put(eventCount - 1);
-            }
+            publish(count);
+        }
+    }
+
+    private void publish(int eventsOfEntry) {
+        if (eventsOfEntry > 0) {
+            peeked = slotHash.peek(slotCount) + versionHash.peek(eventCount) + eventHash.peek(eventCount)
+                    + headHash.peek(eventCount);
+        }
+        slotHash.put(slotCount++);
+        for (int event = 0; event < eventsOfEntry; event++) {
+            versionHash.put(eventCount);
+            eventHash.put(eventCount++);
+        }
+        if (eventsOfEntry > 0) {
+            headHash.put(eventCount - 1);
         }
     }
 
@@ -87,7 +97,7 @@ public final class Memtable {
         return section == Section.SLOTS ? slotCount : eventCount;
     }
 
-    long[] words(Section section) {
+    private long[] words(Section section) {
         return switch (section) {
             case SLOTS -> slots;
             case VERSIONS -> versions;
@@ -95,24 +105,7 @@ public final class Memtable {
         };
     }
 
-    /** The offsets of a section's rows, in order of key. */
-    int[] sorted(Section section) {
-        long[] words = words(section);
-        long rowMask = (1L << RowHash.ROW_BITS) - 1;
-        long[] keys = new long[count(section)];
-        Arrays.setAll(keys, row -> (words[row * section.words] & ~rowMask) | row);
-        Arrays.sort(keys);
-        // Rows with one first word arrived in order, so only chance ties in the top 40 bits are left to insert.
-        int[] order = new int[keys.length];
-        for (int i = 0; i < keys.length; i++) {
-            int at = (int) (keys[i] & rowMask) * section.words;
-            int place = i;
-            boolean tied = i > 0 && ((keys[i] ^ keys[i - 1]) & ~rowMask) == 0;
-            for (; tied && place > 0 && section.compare(words, order[place - 1], words, at) > 0; place--) {
-                order[place] = order[place - 1];
-            }
-            order[place] = at;
-        }
-        return order;
+    TableBuilder.Rows sorted(Section section) {
+        return new SortedRows(section, words(section), count(section));
     }
 }

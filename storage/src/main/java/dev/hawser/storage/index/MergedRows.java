@@ -6,27 +6,36 @@ import java.util.function.IntPredicate;
 
 /** One section of several tables, in order, without the rows of dropped replicas. */
 final class MergedRows implements TableBuilder.Rows {
+    private static final int READ_ROWS = 8 * TableLayout.GROUP_ROWS;
+
     private final Section section;
     private final IntPredicate isLive;
     private final Cursor[] cursors;
+    /** The first word of each open cursor's row, which nearly always decides. */
+    private final long[] firstWords;
     private int open;
 
-    private static final class Cursor {
+    private final class Cursor {
         final TableSection source;
-        final long[] row = new long[Section.MOST_WORDS];
-        final long[] group = new long[TableLayout.GROUP_ROWS * Section.MOST_WORDS];
-        long next;
+        final long[] rows = new long[READ_ROWS * section.words];
+        /** The offsets in {@link #rows} of the present row, and of the end. */
+        int at;
+        int end;
+        long read;
 
         Cursor(TableSection source) {
             this.source = source;
         }
 
         boolean advance() {
-            if (next == source.rows()) {
-                return false;
+            at += section.words;
+            if (at >= end) {
+                int count = source.readInOrder(read, rows);
+                read += count;
+                at = 0;
+                end = count * section.words;
             }
-            source.readInOrder(next++, group, row);
-            return true;
+            return at < end;
         }
     }
 
@@ -34,11 +43,10 @@ final class MergedRows implements TableBuilder.Rows {
         this.section = section;
         this.isLive = isLive;
         cursors = new Cursor[tables.size()];
+        firstWords = new long[tables.size()];
         for (IndexTable table : tables) {
-            Cursor cursor = new Cursor(table.section(section));
-            if (cursor.advance()) {
-                cursors[open++] = cursor;
-            }
+            cursors[open] = new Cursor(table.section(section));
+            advance(open++);
         }
     }
 
@@ -47,19 +55,38 @@ final class MergedRows implements TableBuilder.Rows {
         if (open == 0) {
             return false;
         }
-        int least = 0;
+        int least = least();
+        Cursor cursor = cursors[least];
+        if (isLive.test((int) cursor.rows[cursor.at + 1])) {
+            writer.add(cursor.rows, cursor.at);
+        }
+        advance(least);
+        return true;
+    }
+
+    /** Finds the least first word without a branch, since no processor could predict one. */
+    private int least() {
+        long first = firstWords[0];
         for (int i = 1; i < open; i++) {
-            if (section.compare(cursors[i].row, 0, cursors[least].row, 0) < 0) {
+            first = Math.min(first, firstWords[i]);
+        }
+        int least = -1;
+        for (int i = 0; i < open; i++) {
+            if (firstWords[i] == first && (least < 0
+                    || section.compare(cursors[i].rows, cursors[i].at, cursors[least].rows, cursors[least].at) < 0)) {
                 least = i;
             }
         }
-        Cursor cursor = cursors[least];
-        if (isLive.test((int) cursor.row[1])) {
-            writer.add(cursor.row, 0);
+        return least;
+    }
+
+    private void advance(int place) {
+        Cursor cursor = cursors[place];
+        if (cursor.advance()) {
+            firstWords[place] = cursor.rows[cursor.at];
+        } else {
+            cursors[place] = cursors[--open];
+            firstWords[place] = firstWords[open];
         }
-        if (!cursor.advance()) {
-            cursors[least] = cursors[--open];
-        }
-        return true;
     }
 }

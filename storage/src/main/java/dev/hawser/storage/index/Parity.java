@@ -48,10 +48,19 @@ final class Parity {
         return Math.ceilDiv(start, stripeBytes);
     }
 
-    /** The stripe's parity must still be zeros. */
+    /** It goes line by line, since the words of one column all compete for one set of the processor's cache. */
     void write(long stripe, Disk.Output output) throws IOException {
-        ByteBuffer line = words(lineBytes / Long.BYTES, word -> imbalance(stripe * stripeBytes + word * Long.BYTES));
-        output.write(start + stripe * lineBytes, line);
+        long[] sum = new long[lineBytes / Long.BYTES];
+        long[] line = new long[sum.length];
+        long end = Math.min(start, (stripe + 1) * stripeBytes);
+        for (long at = stripe * stripeBytes; at < end; at += lineBytes) {
+            int count = (int) Math.min(lineBytes, end - at) / Long.BYTES;
+            MemorySegment.copy(bytes, TableSection.WORD, at, line, 0, count);
+            for (int word = 0; word < count; word++) {
+                sum[word] ^= line[word];
+            }
+        }
+        output.write(start + stripe * lineBytes, words(sum.length, word -> sum[(int) word]));
     }
 
     /** Rewrites some words from the rest of their stripes, unless another thread has, and says if they now pass. */

@@ -23,6 +23,12 @@ final class RowHash {
         cells = new int[Integer.highestOneBit(4 * (rows.length / rowWords) - 1)];
     }
 
+    /** Reads the cell at which {@link #put} will start, and returns what it holds. */
+    int peek(int row) {
+        int at = row * rowWords;
+        return cells[(int) hash(rows[at], rows[at + 1], rows[at + 2]) & (cells.length - 1)];
+    }
+
     /** Replaces any row with the same key. */
     void put(int row) {
         int at = row * rowWords;

@@ -16,7 +16,6 @@ enum Section {
     EVENTS(3, 2);
 
     static final List<Section> ALL = List.of(values());
-    static final int MOST_WORDS = 10;
 
     final int words;
     final int keyWords;

@@ -44,6 +44,11 @@ final class TableSection {
         return rows;
     }
 
+    /** The unchecked last word of the bucket that {@link #find} will read. */
+    long peek(long first) {
+        return word(bucketAt(TableLayout.bucketOf(first, buckets)), BUCKET_WORDS);
+    }
+
     /** Copies out the last row with these two words whose version, if rows have one, is at most {@code version}. */
     boolean find(long first, long second, long version, long[] row) {
         long bucket = bucketAt(TableLayout.bucketOf(first, buckets));
@@ -97,13 +102,25 @@ final class TableSection {
         return rowSecond != second ? rowSecond > second : hasVersion && rowVersion > version;
     }
 
-    /** For reading all rows in order, from row 0. {@code group} keeps a group of rows between calls. */
-    void readInOrder(long number, long[] group, long[] row) {
-        int place = (int) (number % TableLayout.GROUP_ROWS);
-        if (place == 0) {
-            copyChecked(groupAt(number), groupWords(), 0, groupWords(), group);
+    /** Fills {@code into} with whole groups from row {@code from} on, and returns how many rows that gave. */
+    int readInOrder(long from, long[] into) {
+        int count = (int) Math.min(into.length / rowWords, rows - from);
+        for (int row = 0; row < count; row += TableLayout.GROUP_ROWS) {
+            long at = groupAt(from + row);
+            while (!copyGroupIfSound(at, into, row * rowWords)) {
+                mend(at, groupWords());
+            }
         }
-        System.arraycopy(group, place * rowWords, row, 0, rowWords);
+        return count;
+    }
+
+    private boolean copyGroupIfSound(long at, long[] into, int offset) {
+        MemorySegment.copy(bytes, WORD, at, into, offset, groupWords());
+        long check = seed + at;
+        for (int word = offset; word < offset + groupWords(); word++) {
+            check = Checksums.fold(check, into[word]);
+        }
+        return check == word(at, groupWords());
     }
 
     void checkAll() {
