@@ -4,7 +4,6 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -194,9 +193,5 @@ final class AckTracker {
             }
         }
         return -1;
-    }
-
-    void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, seats, quorum);
     }
 }

@@ -32,7 +32,6 @@ public final class Blocks {
     /** While a member is down, no block has every ack. A leader probes for whatever it has forgotten. */
     private static final int MAX_HELD_ENTRIES = 1 << 16;
 
-    final ReadAhead readAhead = new ReadAhead();
     private final Host host;
     private final IntFunction<@Nullable Replica> replicas;
     private final Map<List<List<Integer>>, MemberSet> sets = new LinkedHashMap<>();
@@ -103,13 +102,7 @@ public final class Blocks {
         BlockSeal kept = new BlockSeal(block.hashes(), message.seal());
         HeldBlock taken = new HeldBlock(block, host.now());
         IntFunction<Verified> expanded = Gate.expand(verified, message);
-        @Nullable
-        Replica[] addressed = new Replica[block.size()];
-        Arrays.setAll(addressed, entry -> replicas.apply(block.shard(entry)));
         for (int entry = 0; entry < block.size(); entry++) {
-            if (entry % ReadAhead.REPLICAS == 0) {
-                readAhead.fetch(addressed, entry);
-            }
             if (!message.skipped().get(entry)) {
                 Replica replica = replicas.apply(block.shard(entry));
                 if (replica != null && Inbox.takes(replica, verified.from(), block, entry, kept)) {
@@ -127,7 +120,7 @@ public final class Blocks {
             return;
         }
         host.afterSync(() -> {
-            block.synced(readAhead);
+            block.synced();
             unacked.add(block);
         });
         forget(block.root);
@@ -154,7 +147,7 @@ public final class Blocks {
             if (early.size() > MAX_EARLY_ACKS) {
                 early.pollFirstEntry();
             }
-        } else if (block.count(verified, ack.excluded(), readAhead)) {
+        } else if (block.count(verified, ack.excluded())) {
             forget(ack.root());
         }
     }

@@ -15,7 +15,6 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -329,10 +328,5 @@ final class Follower implements Role {
         boolean copying = log.lastIndex() - log.committedIndex() >= COPIED_TAIL
                 && replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED;
         return copying ? host.timing().patience() : host.resendAfter();
-    }
-
-    @Override
-    public void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, electionTimer);
     }
 }

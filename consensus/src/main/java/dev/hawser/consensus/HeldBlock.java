@@ -54,16 +54,9 @@ final class HeldBlock {
         return members;
     }
 
-    private @Nullable Replica fetch(int entry, ReadAhead readAhead) {
-        if (entry % ReadAhead.REPLICAS == 0) {
-            readAhead.fetch(replicas, entry);
-        }
-        return replicas[entry];
-    }
-
-    void synced(ReadAhead readAhead) {
+    void synced() {
         for (int entry = 0; entry < replicas.length; entry++) {
-            Replica replica = fetch(entry, readAhead);
+            Replica replica = replicas[entry];
             if (replica != null && replica.log.markSynced(indexes[entry], cuts[entry])) {
                 replica.countSync();
             }
@@ -93,7 +86,7 @@ final class HeldBlock {
      * Counts a member's ack for each entry that it covers, and returns whether every member has now acked. Only a
      * member's first ack counts, or its few bytes could cost a pass over the block again and again.
      */
-    boolean count(Verified verified, BitSet excluded, ReadAhead readAhead) {
+    boolean count(Verified verified, BitSet excluded) {
         MemberSet set = Objects.requireNonNull(members);
         int seat = set.seatOf(verified.from().node());
         if (seat < 0 || (ackers & 1 << seat) != 0) {
@@ -102,7 +95,7 @@ final class HeldBlock {
         ackers |= 1 << seat;
         boolean open = false;
         for (int entry = 0; entry < replicas.length && !settled; entry++) {
-            Replica replica = fetch(entry, readAhead);
+            Replica replica = replicas[entry];
             if (replica != null) {
                 if (!excluded.get(entry) && verified.isFromMemberOf(replica.shard)) {
                     replica.onBlockAck(verified.from(), terms[entry], indexes[entry], hashes, entry * MerkleTree.WORDS);

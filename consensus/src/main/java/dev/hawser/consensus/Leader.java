@@ -16,7 +16,6 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -267,14 +266,5 @@ final class Leader implements Role {
         successor = 0;
         replica.broadcast(resign);
         replica.become(new Follower(replica, null));
-    }
-
-    @Override
-    public void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, unsealed, progresses);
-        for (Progress progress : progresses) {
-            parts.add(progress);
-            parts.add(Objects.requireNonNullElse(progress.incarnation(), progress));
-        }
     }
 }

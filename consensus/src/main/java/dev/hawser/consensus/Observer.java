@@ -2,7 +2,6 @@ package dev.hawser.consensus;
 
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
-import java.util.List;
 
 /** Hears what happens to one replica. It is called in the middle of the replica's work, and must not call back in. */
 public interface Observer {
@@ -20,7 +19,4 @@ public interface Observer {
 
     /** Another incarnation of this node has taken its seat: two processes may be running with one identity. */
     void displaced();
-
-    /** Adds the node's other objects that each entry of this replica touches. */
-    void listWorkingSet(List<Object> parts);
 }

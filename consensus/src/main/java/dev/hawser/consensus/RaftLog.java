@@ -16,7 +16,6 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -326,10 +325,5 @@ public final class RaftLog {
                 setTip(tip());
             }
         }
-    }
-
-    void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, tipDigests, activeConfiguration);
-        recent.listWorkingSet(parts);
     }
 }

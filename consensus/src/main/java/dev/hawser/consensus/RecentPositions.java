@@ -4,8 +4,6 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
-import java.util.Collections;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -139,9 +137,5 @@ final class RecentPositions {
 
     private int at(long index) {
         return ((int) index & (slots - 1)) * WORDS;
-    }
-
-    void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, ring);
     }
 }

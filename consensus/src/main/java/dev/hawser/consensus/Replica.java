@@ -24,9 +24,6 @@ import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.protocol.quorum.Vouch;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * {@link IncarnationState} and the roles do the rest.
  */
 public final class Replica {
-    static final Object[] UNLISTED = {};
-    private static final int ENTRIES_PER_LISTING = 64;
-
     final int shard;
     final Host host;
     final Observer observer;
@@ -64,8 +58,6 @@ public final class Replica {
     /** Whether some of the tail is charged to the node's {@link TailBudget}. */
     private boolean charged;
     private boolean closed;
-    /** For {@link ReadAhead}: the objects that each entry touches, with the arrays first. */
-    private Object[] workingSet = UNLISTED;
 
     /** {@code incarnationId} names this incarnation, and must never have been used for this shard on this node. */
     public Replica(int shard, Host host, Observer observer, SavedReplica saved, long incarnationId) {
@@ -103,7 +95,6 @@ public final class Replica {
 
     void become(Role next) {
         role = next;
-        workingSet = UNLISTED;
         observer.changed();
     }
 
@@ -140,31 +131,9 @@ public final class Replica {
     void append(Block block, int entry, BlockSeal seal) {
         log.append(block, entry, seal);
         host.append(block, entry, seal);
-        if (workingSet.length == 0 || log.lastIndex() % ENTRIES_PER_LISTING == 0) {
-            listWorkingSet();
-        }
         if (ackTracker.catchUp()) {
             deriveCommit();
         }
-    }
-
-    private void listWorkingSet() {
-        List<Object> parts = new ArrayList<>(List.of(incarnationState, incarnation()));
-        log.listWorkingSet(parts);
-        ackTracker.listWorkingSet(parts);
-        role.listWorkingSet(parts);
-        observer.listWorkingSet(parts);
-        parts.sort(Comparator.comparing(part -> !(part instanceof long[])));
-        workingSet = parts.toArray(parts.size() == workingSet.length ? workingSet : UNLISTED);
-    }
-
-    Object[] workingSet() {
-        return workingSet;
-    }
-
-    /** A hint that an entry is about to be proposed. */
-    public void readAhead() {
-        host.blocks().readAhead.fetch(this);
     }
 
     /** Whether a block's ack may speak for an entry: this replica could send the ack that it stands for, now. */

@@ -1,7 +1,5 @@
 package dev.hawser.consensus;
 
-import java.util.List;
-
 /** What a replica does in its current term. A new term or role is a new object, so no field outlives its meaning. */
 sealed interface Role permits Follower, Leader {
     /** Runs the timers, and returns whether they need to run again soon. */
@@ -9,7 +7,4 @@ sealed interface Role permits Follower, Leader {
 
     /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
     boolean isLed();
-
-    /** Adds what each entry touches. */
-    void listWorkingSet(List<Object> parts);
 }

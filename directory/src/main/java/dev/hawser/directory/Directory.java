@@ -367,11 +367,4 @@ public final class Directory implements Membership {
         return tenant == null
                 || (tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard);
     }
-
-    int seen;
-    @Override
-    public void readAhead(List<String> tenants) {
-        if (stateMachine.accounts.tenants.readAhead(tenants) == 12345678)
-            seen++;
-    }
 }

@@ -167,7 +167,4 @@ public interface Store extends StoreReads, AutoCloseable {
 
     @Override
     void close();
-
-    /** Adds the objects that appending and committing an entry of this shard touch, for the loop to read ahead. */
-    void listWorkingSet(int shard, List<Object> parts);
 }

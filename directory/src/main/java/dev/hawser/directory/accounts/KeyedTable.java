@@ -1,7 +1,5 @@
 package dev.hawser.directory.accounts;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,40 +35,6 @@ public final class KeyedTable<K, V> {
         Slots<V> seen = slots;
         int slot = find(seen, key);
         return slot < 0 ? null : seen.values.get(slot);
-    }
-
-    /**
-     * Brings what {@link #get} will read for these keys into the cache, one step for all of them at a time, so that the misses
-     * overlap. Returns how many are sure to be found.
-     */
-    public int readAhead(List<K> keys) {
-        Slots<V> seen = slots;
-        int mask = seen.values.length() - 1;
-        int[] hashes = new int[keys.size()];
-        Arrays.setAll(hashes, at -> hash(keys.get(at)));
-        int found = 0;
-        for (int hash : hashes) {
-            found += seen.hashes.get(hash & mask) + (seen.values.get(hash & mask) == null ? 0 : 1);
-        }
-        List<V> values = new ArrayList<>(hashes.length);
-        for (int hash : hashes) {
-            int slot = hash & mask;
-            while (seen.hashes.get(slot) != hash && seen.values.get(slot) != null) {
-                slot = (slot + 1) & mask;
-            }
-            values.add(seen.values.get(slot));
-        }
-        List<K> theirKeys = new ArrayList<>(hashes.length);
-        for (V value : values) {
-            theirKeys.add(value == null ? null : keyOf.apply(value));
-        }
-        for (K key : theirKeys) {
-            found += key == null ? 0 : key.hashCode();
-        }
-        for (int at = 0; at < hashes.length; at++) {
-            found += keys.get(at).equals(theirKeys.get(at)) ? 1 : 0;
-        }
-        return found;
     }
 
     public void put(V value) {

@@ -33,9 +33,6 @@ public final class HostedShard implements Observer {
 
         /** Whether something waits for a change that has already happened. */
         boolean waitInVain();
-
-        /** Adds what each append touches. */
-        void listWorkingSet(List<Object> parts);
     }
 
     private record CommitWait(long index, Waits.Wait pause) {}
@@ -105,16 +102,6 @@ public final class HostedShard implements Observer {
         COMMITTED.lazySet(this, index);
         if (leading || commitWaits != null) {
             loop.later(afterCommit);
-        }
-    }
-
-    @Override
-    public void listWorkingSet(List<Object> parts) {
-        parts.add(this);
-        loop.store.listWorkingSet(id, parts);
-        if (leading) {
-            parts.add(afterCommit);
-            listener.listWorkingSet(parts);
         }
     }
 

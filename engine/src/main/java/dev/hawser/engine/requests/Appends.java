@@ -21,7 +21,6 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +81,6 @@ public final class Appends implements HostedShard.Listener {
 
     /** Also for an append that has waited for something else, since many such can wake together. */
     public void submit(PendingAppend append) {
-        shard.replica.readAhead();
         if (append.tenant == null) {
             decide(append);
         } else {
@@ -328,11 +326,6 @@ public final class Appends implements HostedShard.Listener {
     @Override
     public boolean waitInVain() {
         return !parked.isEmpty() && !shard.replica.reachesMajority();
-    }
-
-    @Override
-    public void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, lane, proposed, Objects.requireNonNullElse(written, this));
     }
 
     private PendingAppend release() {

@@ -202,11 +202,6 @@ public final class Gate {
         Block block = entries.block();
         BitSet skipped = entries.skipped();
         int first = skipped.nextClearBit(0);
-        List<String> tenants = new ArrayList<>(block.size());
-        for (int entry = 0; entry < block.size(); entry++) {
-            tenants.add(block.names(entry).string());
-        }
-        membership.readAhead(tenants);
         for (int entry = first; entry < block.size(); entry++) {
             Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
             if (rejection != null) {

@@ -56,6 +56,4 @@ public interface Membership {
     default boolean belongs(int shard, UnsequencedAppend unsequenced) {
         return belongs(shard, unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream());
     }
-
-    default void readAhead(List<String> tenants) {}
 }

@@ -169,11 +169,6 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void listWorkingSet(int shard, List<Object> parts) {
-        store.listWorkingSet(shard, parts);
-    }
-
-    @Override
     public void drop(int shard) {
         shadows.remove(shard);
         world.reach(Landmark.REPLICA_DROPPED, boot);

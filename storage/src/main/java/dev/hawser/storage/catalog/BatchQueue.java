@@ -2,7 +2,6 @@ package dev.hawser.storage.catalog;
 
 import dev.hawser.storage.index.BatchSummary;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -111,9 +110,5 @@ final class BatchQueue {
 
     List<StoredReplica.Pending> toList() {
         return size == 0 ? List.of() : IntStream.range(0, size).mapToObj(this::get).toList();
-    }
-
-    void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, ring);
     }
 }

@@ -11,7 +11,6 @@ import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -201,10 +200,5 @@ public final class StoredReplica {
 
     public synchronized long lastIndex() {
         return tail.isEmpty() ? committedIndex : tail.last().batch.lastIndex();
-    }
-
-    public void listWorkingSet(List<Object> parts) {
-        Collections.addAll(parts, this, committedHash);
-        tail.listWorkingSet(parts);
     }
 }

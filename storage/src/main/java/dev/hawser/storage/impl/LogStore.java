@@ -146,14 +146,6 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void listWorkingSet(int shard, List<Object> parts) {
-        StoredReplica replica = catalog.replica(shard);
-        if (replica != null) {
-            replica.listWorkingSet(parts);
-        }
-    }
-
-    @Override
     public void drop(int shard) {
         recordWriter.drop(shard);
     }
