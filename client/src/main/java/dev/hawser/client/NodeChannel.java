@@ -52,6 +52,7 @@ final class NodeChannel implements NodeConnection.Listener {
     private static final int CONGESTED_BYTES = 8 << 20;
 
     final String address;
+    final AppendBacklog appends;
     private final Dialler dialler;
     private final Passes passes;
     private final Observer observer;
@@ -82,6 +83,7 @@ final class NodeChannel implements NodeConnection.Listener {
         this.observer = observer;
         this.io = io;
         redialAt = io.nanos();
+        appends = new AppendBacklog(redialAt);
     }
 
     int node() {
@@ -138,6 +140,7 @@ final class NodeChannel implements NodeConnection.Listener {
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
+            appends.add(call.isAppend() ? 1 : 0);
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
             open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
         }
@@ -149,6 +152,7 @@ final class NodeChannel implements NodeConnection.Listener {
 
     private @Nullable PendingCall take(long id) {
         PendingCall call = unanswered.remove(id);
+        appends.add(call != null && call.isAppend() ? -1 : 0);
         unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
         return call;
     }
@@ -218,6 +222,7 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         List<PendingCall> calls = List.copyOf(unanswered.values());
         unansweredReads = 0;
+        appends.clear();
         unanswered = new LongObjectHashMap<>();
         calls.forEach(call -> observer.lost(this, call));
         rerouteAwaiting();

@@ -19,6 +19,7 @@ final class Router implements NodeChannel.Observer {
     private static final int QUICK_ATTEMPTS = 3;
     /** After this long without an answer from a node that still answers pings, another is asked as well. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long QUEUED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HINTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -64,7 +65,11 @@ final class Router implements NodeChannel.Observer {
         }
         if (channel == null) {
             nowhereToGo(call);
+        } else if (call.isAppend() && call.attempts == 0 && !channel.appends.admits(ioThread.now())) {
+            ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
+                    channel + " is offered more appends than it can serve; slow down and retry"));
         } else if (channel.congested()) {
+            channel.appends.overflowed();
             call.setback = channel.setback();
             retries.pause(call);
         } else {
@@ -162,7 +167,9 @@ final class Router implements NodeChannel.Observer {
             // The answer to a long poll needs a lease as well.
             witnesses.renew(call.shard);
         }
-        if (now - call.sentAt > PATIENCE_NANOS + call.holdNanos()) {
+        // A node that acknowledges appends has only queued this one, and copies sent elsewhere would add to the load.
+        boolean queued = call.isAppend() && channel.appends.hasAcknowledgedSince(now - PATIENCE_NANOS);
+        if (now - call.sentAt > (queued ? QUEUED_PATIENCE_NANOS : PATIENCE_NANOS + call.holdNanos())) {
             overdue(channel, call);
         }
     }
@@ -252,6 +259,9 @@ final class Router implements NodeChannel.Observer {
     private void served(NodeChannel channel, PendingCall call, Reply reply) {
         call.attemptEnded(channel, true);
         hedges.answered(call, ioThread.now());
+        if (call.isAppend()) {
+            channel.appends.acknowledged(call.sentAt, ioThread.now());
+        }
         if (call.isAppend() && call.pinned == 0) {
             routingTable.leads(call.shard, channel.node());
         }

@@ -1,11 +1,11 @@
 package dev.hawser.engine.flow;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Overload;
 import dev.hawser.api.Reply;
 import dev.hawser.api.pools.Payer;
 import dev.hawser.api.pools.Reservation;
 import dev.hawser.api.pools.Resource;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -14,19 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a node takes an append, before the append has cost it anything. One that is taken waits in the
- * {@link FairQueue} if need be, so a burst is only slow. Overload is told from a burst by a backlog that keeps growing.
- * The node then sheds: it refuses what would have to wait, until the excess ends.
+ * {@link FairQueue} if need be, so a burst is only slow. Once the backlog shows {@link Overload},
+ * the node sheds: it refuses what would have to wait, until the excess ends.
  */
 public final class Admission {
-    private static final long PERIOD_NANOS = 500_000_000;
-    /** A backlog is overload once it has grown for so many periods running, and is more than was served in them. */
-    private static final int PERIODS = 4;
     /** While shedding, the wait that keeps the queue from running dry. */
     private static final long SHORT_WAIT_NANOS = 40_000_000;
     /** Half of a caller's usual deadline. */
     private static final long LONGEST_WAIT_NANOS = 5_000_000_000L;
-    /** Shedding ends with a period in which less than this part was refused. */
-    private static final int FEW_REFUSALS = 32;
 
     private static final Reply.Failure OVERLOADED = Reply.Failure.of(ErrorCode.OVERLOADED,
             "this node is offered more appends than it can serve; slow down and retry");
@@ -41,13 +36,8 @@ public final class Admission {
     /** How many appends the node serves in a short wait. */
     private volatile long shortLine;
 
-    /** For each of the last periods. */
-    private final long[] servedBytes = new long[PERIODS];
-    private int period;
+    private final Overload overload = new Overload();
     private long periodEnd;
-    private long lastBacklog;
-    private int growingPeriods;
-    private int overflowingPeriods;
 
     public Admission(FairQueue queue, long now) {
         this.queue = queue;
@@ -80,27 +70,19 @@ public final class Admission {
     public void tick(long now) {
         queue.advance();
         if (now - periodEnd >= 0) {
-            periodEnd = now + PERIOD_NANOS;
+            periodEnd = now + Overload.PERIOD_NANOS;
             queue.refuseOlderThan(LONGEST_WAIT_NANOS, this::overflow);
             FairQueue.Served served = queue.takeServed();
-            shortLine = served.appends() * SHORT_WAIT_NANOS / PERIOD_NANOS;
+            shortLine = served.appends() * SHORT_WAIT_NANOS / Overload.PERIOD_NANOS;
             review(served.bytes(), queue.waitingBytes());
         }
     }
 
     private void review(long served, long backlog) {
-        period = (period + 1) % PERIODS;
-        servedBytes[period] = served;
-        boolean overflowed = overflowedBytes.sumThenReset() > 0;
-        // A period in which nothing commits is a failover or a pause, and says nothing of capacity.
-        growingPeriods = served > 0 && (overflowed || backlog > lastBacklog) ? growingPeriods + 1 : 0;
-        overflowingPeriods = served > 0 && overflowed ? overflowingPeriods + 1 : 0;
-        lastBacklog = backlog;
         long shed = shedBytes.sumThenReset();
-        if (overflowingPeriods >= PERIODS
-                || (growingPeriods >= PERIODS && backlog > Arrays.stream(servedBytes).sum())) {
+        if (overload.begins(served, backlog, overflowedBytes.sumThenReset() > 0)) {
             startShedding();
-        } else if (shedsAll && shed <= served / FEW_REFUSALS) {
+        } else if (shedsAll && Overload.hasEnded(served, shed)) {
             shedsAll = false;
         } else if (shed == 0) {
             flooders = Set.of();
@@ -115,7 +97,5 @@ public final class Admission {
         } else {
             flooders = Stream.concat(flooders.stream(), heaviest.stream()).collect(Collectors.toUnmodifiableSet());
         }
-        growingPeriods = 0;
-        overflowingPeriods = 0;
     }
 }
