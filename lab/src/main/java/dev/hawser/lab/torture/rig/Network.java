@@ -80,11 +80,11 @@ public final class Network implements Closeable {
         ServerSocket socket = new ServerSocket(advertised(firstPort + port), BACKLOG,
                 InetAddress.ofLiteral(addressSeenBy(caller)));
         listeners.add(new Listener(caller, node, socket));
-        Pipe.start(port != HTTPS, () -> {
+        Pipe.start(port == PEER, () -> {
             try {
                 while (true) {
                     Socket accepted = socket.accept();
-                    Pipe.start(port != HTTPS, () -> relay(accepted, caller, node, firstPort, port));
+                    Pipe.start(port == PEER, () -> relay(accepted, caller, node, firstPort, port));
                 }
             } catch (IOException closed) {
                 // The node is gone for good, or the run is over.
@@ -98,7 +98,7 @@ public final class Network implements Closeable {
                 Socket dialled = new Socket(InetAddress.getLoopbackAddress(), diversions.getOrDefault(port, port))) {
             accepted.setTcpNoDelay(true);
             dialled.setTcpNoDelay(true);
-            Thread back = Pipe.start(kind != HTTPS,
+            Thread back = Pipe.start(kind == PEER,
                     () -> run(new Pipe(node, caller, port, kind == PEER, dialled, accepted)));
             run(new Pipe(caller, node, port, kind == PEER, accepted, dialled));
             back.join();

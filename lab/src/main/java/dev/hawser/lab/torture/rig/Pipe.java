@@ -53,7 +53,8 @@ final class Pipe {
 
     /**
      * Virtual threads queue behind all of the load's, for seconds on a busy machine. Nodes would take that for a network
-     * that has failed everywhere, so the ports that they judge each other by have threads that the kernel schedules.
+     * that has failed everywhere, so peers' connections have threads that the kernel schedules. Clients' come and go
+     * too fast for that.
      */
     static Thread start(boolean prompt, Runnable task) {
         return (prompt ? Thread.ofPlatform().daemon().name("torture-proxy") : Thread.ofVirtual()).start(task);
