@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node around a replica. Everything is called on the event loop, callbacks included, and nothing blocks. */
@@ -85,6 +86,9 @@ public interface Host {
 
     /** Calls {@link Backlog#send} once, when its turn has come. */
     void catchUp(Backlog backlog);
+
+    /** A shard that this node leads has stopped committing. It is said on each tick, for as long as that lasts. */
+    void stalled(int shard, Supplier<String> details);
 
     /** A backlog that is waiting may have become more urgent, or less. */
     void reconsider(Backlog backlog);

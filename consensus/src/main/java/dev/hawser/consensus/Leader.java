@@ -45,6 +45,7 @@ final class Leader implements Role {
     private final StepDown stepDown;
     final HandOver handOver;
     private final ConfChangeSchedule schedule;
+    private final StallWatch stallWatch;
     final PassOver passOver;
 
     Leader(Replica replica, ElectionCertificate proof) {
@@ -56,6 +57,7 @@ final class Leader implements Role {
         stepDown = new StepDown(replica, this);
         handOver = new HandOver(replica, this);
         schedule = new ConfChangeSchedule(replica, this);
+        stallWatch = new StallWatch(replica, this);
         passOver = new PassOver(replica, this, proof);
     }
 
@@ -239,6 +241,7 @@ final class Leader implements Role {
             handOver.tick(successor);
         }
         schedule.reportSettled();
+        stallWatch.tick();
         return successor != 0;
     }
 

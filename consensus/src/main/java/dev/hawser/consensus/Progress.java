@@ -281,6 +281,13 @@ final class Progress implements Backlog {
         return host.now() - timedAt > host.timing().retry() / 2;
     }
 
+    String describe() {
+        Peers peers = host.peers();
+        return "node " + node + " has acked " + matched + " of " + sent + " sent"
+                + (loading ? " and waits for stored entries" : "")
+                + (!peers.healthy(node) ? " (down)" : peers.hasRoom(node) ? "" : " (its link is full)");
+    }
+
     /** Holds the newest configuration, and nearly all that is committed. */
     boolean isNear() {
         return matched >= log.activeConfiguration().index() && matched + NEAR_ENTRIES >= log.committedIndex();

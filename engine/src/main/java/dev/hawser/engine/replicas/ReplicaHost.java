@@ -34,6 +34,7 @@ import dev.hawser.storage.Store;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
@@ -56,6 +57,7 @@ public final class ReplicaHost implements Host, Peers {
     private final TailBudget tails;
     private final Blocks blocks;
     private long nextBackgroundChangeAt;
+    private long stallLoggedAt;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
@@ -67,6 +69,7 @@ public final class ReplicaHost implements Host, Peers {
         this.catchUp = catchUp;
         timing = new Timing(loop.settings.failureNanos());
         nextBackgroundChangeAt = loop.now();
+        stallLoggedAt = loop.now();
         tails = new TailBudget(loop.settings.tailBytes(), sender -> loop.alarm("node " + sender + " has sent more"
                 + " uncommitted entries than this node has room for. If its shards are down, start their other members"
                 + " or raise `memory` here; if not, suspect that node"));
@@ -234,6 +237,14 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public void catchUp(Backlog backlog) {
         catchUp.add(backlog);
+    }
+
+    @Override
+    public void stalled(int shard, Supplier<String> details) {
+        if (loop.now() - stallLoggedAt >= loop.timeouts.request()) {
+            stallLoggedAt = loop.now();
+            loop.platform.log(ReplicaDiagnosis.name(shard) + ": " + details.get());
+        }
     }
 
     @Override

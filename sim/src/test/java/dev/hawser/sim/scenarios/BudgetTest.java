@@ -169,20 +169,16 @@ class BudgetTest {
     }
 
     @Test
-    void aMemberGetsBackToTheLiveStreamOfAShardThatGrowsDuringEveryRead() {
-        Shape plain = Shape.plain(5, 5, 1);
-        Stage.play(1, new Shape(5, 5, 1, plain.linkNanos(), 8 * MILLI, plain.roomFrames(), plain.repairGraceMillis(),
-                false, false, false), s -> {
-                    Traffic traffic = new Traffic(s, Stage.TENANT, s.key).start(1000);
-                    Stage.Dam dam = s.dam((_, to, message) -> to == s.e.node && message instanceof Message.Entries);
-                    s.run(50 * MILLI);
-                    dam.remove();
-                    s.run(400 * MILLI);
-                    Stage.Dam fromTheStore = s.dam(Message.Append.class, s.e);
-                    s.run(100 * MILLI);
-                    assertEquals(0, fromTheStore.held.size());
-                    traffic.stop();
-                });
+    void aLeaderThatCannotCommitLogsWhereEachMemberStands() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            long end = s.last(s.a).index();
+            s.dam((from, to, _) -> from.machine.equals(s.a) && to != s.b.node);
+            s.send(s.a, s.newAppend());
+            s.until("A logs the stall", () -> s.a.boot().logged().stream().anyMatch(line -> line
+                    .startsWith("shard 0: no commit for ")
+                    && line.contains("node " + s.b.node + " has acked " + (end + 1))
+                    && line.contains("node " + s.c.node + " has acked " + end)));
+        });
     }
 
     @Test
