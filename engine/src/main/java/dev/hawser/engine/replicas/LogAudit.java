@@ -3,7 +3,6 @@ package dev.hawser.engine.replicas;
 import dev.hawser.api.KeyRank;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.directory.topology.NodeEntry;
-import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
@@ -48,7 +47,7 @@ final class LogAudit {
     private final Loop loop;
     private final RaftLog log;
     /** The nodes as they were at the last review, for their key floors. */
-    private List<NodeEntry> reviewed = List.of();
+    private List<NodeEntry> reviewed;
     private @Nullable Doubt doubt;
 
     LogAudit(HostedShard shard, ShardSet set) {
@@ -56,18 +55,20 @@ final class LogAudit {
         this.set = set;
         loop = set.loop;
         log = shard.replica.log();
+        reviewed = log.last().index() == 0 ? loop.directory.topology().nodes() : List.of();
     }
 
     boolean isOpen() {
         return doubt != null;
     }
 
-    /** Call it when the directory has changed for the shard, before the node serves by that copy. */
+    /**
+     * Call it when a key floor has risen, before the node serves by that copy. Past members count: the node may hear that
+     * they have left before it hears of their keys, and a forged log can say that it is past their time.
+     */
     void review() {
         Topology topology = loop.directory.topology();
-        Placement placement = topology.placement(shard.id);
-        boolean retired = log.last().index() > 0 && placement.generations().stream()
-                .skip(Math.min(log.committedConfiguration().generation(), placement.settled()))
+        boolean retired = log.last().index() > 0 && topology.placement(shard.id).generations().stream()
                 .flatMap(generation -> generation.voters().stream())
                 .anyMatch(node -> node != loop.self() && topology.node(node).keyFloor() > floorKnown(node));
         reviewed = topology.nodes();

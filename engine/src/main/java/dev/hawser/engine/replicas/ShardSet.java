@@ -2,6 +2,7 @@ package dev.hawser.engine.replicas;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
@@ -38,6 +39,7 @@ public final class ShardSet {
     private BitSet ledSnapshot = new BitSet();
     private Consumer<byte[]> reports = _ -> {};
     private Runnable directoryCommits = () -> {};
+    private List<NodeEntry> auditedNodes = List.of();
     private volatile boolean anyRecovered;
 
     public ShardSet(Loop loop, ShardTable hosted, FailureDetector failureDetector, ReplicaHost host, Repairs repairs,
@@ -75,14 +77,18 @@ public final class ShardSet {
                 timers.markDue(id);
                 if (shard == null) {
                     addEmpty(id, HardState.BLANK, loop.platform.random().nextLong());
-                } else {
-                    shard.audit.review();
                 }
             } else if (shard != null
                     && shard.replica.log().configuration().target() <= loop.directory.orderedGeneration(id)) {
                 // A directory copy that is older than the replica's own configuration is no reason to delete anything.
                 drop(shard);
             }
+        }
+        List<NodeEntry> nodes = loop.directory.topology().nodes();
+        if (!nodes.equals(auditedNodes)) {
+            auditedNodes = nodes;
+            all().stream().filter(shard -> loop.directory.hosts(shard.id, loop.self()))
+                    .forEach(shard -> shard.audit.review());
         }
     }
 

@@ -181,7 +181,15 @@ public final class Appends implements HostedShard.Listener {
             }
         }
         boolean repeats = lookup(append).repeats();
-        if (repeats) {
+        if (repeats && !shard.isAnswering()) {
+            shard.afterAudit(() -> {
+                if (shard.isAnswering()) {
+                    submit(append);
+                } else {
+                    append.answer(shard.refusal());
+                }
+            });
+        } else if (repeats) {
             compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.unsequenced, append.stored),
                     false);
         }

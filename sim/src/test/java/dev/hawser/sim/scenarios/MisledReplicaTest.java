@@ -9,12 +9,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Incarnation;
+import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import java.util.ArrayList;
@@ -36,12 +39,18 @@ class MisledReplicaTest {
                     s.forger.frame(new Message.Append(0, last.term(), List.of(forged))));
             last = forged.last().position();
         }
+        ack(s, s.e, last, keys);
+        assertEquals(last, s.last(s.e));
+    }
+
+    /** Each key acks as the incarnation that the victim's log seats. */
+    private static void ack(Stage s, Machine victim, Position last, List<Signer> keys) {
         for (Signer key : keys) {
-            s.network.deliver(Stage.peer(key), s.e.boot(), s.forger.frame(new Message.Ack(0, last.term(), last,
-                    s.replica(s.world.machine(key.keyCertificate().node())).incarnation(), -1, false, 0)));
+            long seat = s.replica(victim).log().configuration().member(key.keyCertificate().node()).incarnationId();
+            s.network.deliver(Stage.peer(key), victim.boot(), s.forger.frame(new Message.Ack(0, last.term(), last,
+                    new Incarnation(seat, RecoveryStatus.RECOVERED), -1, false, 0)));
         }
         s.run(100 * MILLI);
-        assertEquals(last, s.last(s.e));
     }
 
     /** Returns a token that E can answer. */
@@ -62,7 +71,7 @@ class MisledReplicaTest {
         s.network.heal();
         s.settle();
         assertEquals(s.read(s.c, null).events(), s.read(s.e, token).events());
-        assertEquals(1, s.e.boot().alarms().size());
+        assertEquals(1, s.e.boot().alarms().size(), s.e.boot().alarms()::toString);
         assertTrue(s.e.boot().alarms().getFirst().contains("retired keys had misled"));
         assertEquals(0, s.e.boot().engine().counters().rejections().total(Rejection.EQUIVOCATION));
     }
@@ -97,6 +106,8 @@ class MisledReplicaTest {
             s.settle();
             List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
             s.isolate(s.e);
+            // A's own entries are under the stolen key, which E would rightly accuse if they arrived before the news.
+            s.dam((from, to, _) -> from.node() == s.a.node && to == s.e.node);
             for (Machine gone : List.of(s.b, s.a)) {
                 s.operator.order(Change.RemoveNode.byForce(gone.node));
                 s.until("its shards have moved", () -> s.world.history.directory().hostedShards(gone.node).isEmpty());
@@ -105,6 +116,62 @@ class MisledReplicaTest {
                 }
             }
             assertMendsItself(s, token);
+        });
+    }
+
+    /** By the time that E hears of the retirements, the keys' nodes are in none of its shards. */
+    @Test
+    void theKeysOfMembersThatHadLeftCountToo() {
+        Stage.play(7, 1, s -> {
+            String token = s.commit().token();
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            Stage.Dam news = s.dam((_, to, message) -> to == s.e.node
+                    && (message instanceof Message.Deltas || message instanceof Message.ForShard));
+            s.moveAndWait(s.c, s.d, s.e, s.nodes.get(5), s.nodes.get(6));
+            s.run(SECOND);
+            List<Stage.Dam.Held> move = news.held.stream().filter(held -> held.message() instanceof Message.Deltas)
+                    .toList();
+            s.rotate(s.a, s.b);
+            s.until("both keys are retired", () -> stolen.stream().map(Stage::peer)
+                    .allMatch(key -> s.world.history.directory().isRetired(key.node(), key.keyRank())));
+            forgeAtE(s, 20, stolen);
+            move.forEach(held -> s.deliver(s.c, s.e, held.message()));
+            s.run(SECOND);
+            assertEquals(1, s.e.boot().engine().directory().settledGeneration(0));
+            news.remove();
+            assertMendsItself(s, token);
+        });
+    }
+
+    /** The old keys of B and C make A commit an append that the others never saw. */
+    @Test
+    void aMisledLeaderCallsNothingADuplicate() {
+        Stage.play(s -> {
+            List<Signer> stolen = List.of(s.b.signer(), s.c.signer());
+            Stage.Dam news = s.dam((from, to, _) -> from.node() == s.a.node || to == s.a.node);
+            s.operator.rotateKeys(Stage.ids(s.b, s.c));
+            s.until("both keys are retired", () -> stolen.stream().map(Stage::peer)
+                    .allMatch(key -> s.world.history.directory().isRetired(key.node(), key.keyRank())));
+            s.assume(s.replica(s.a).takesProposals());
+            Request.Append append = s.newAppend();
+            Position before = s.last(s.a);
+            Call first = s.send(s.a, append);
+            s.until("A holds it", () -> !s.last(s.a).equals(before));
+            s.world.history.tolerate(s.world.history.fact(s.last(s.a).hash()).entry, s.a,
+                    stolen.stream().map(Stage::peer).toList());
+            ack(s, s.a, s.last(s.a), stolen);
+            assertInstanceOf(Reply.Appended.class, s.await(first));
+
+            s.dam((from, to, message) -> (from.node() == s.a.node || to == s.a.node)
+                    && message instanceof Message.ForShard);
+            news.remove();
+            s.until("A has heard", () -> stolen.stream().map(Stage::peer)
+                    .allMatch(key -> s.a.boot().engine().directory().isRetired(key.node(), key.keyRank())));
+            s.assume(s.replica(s.a).takesProposals());
+            assertRefused(s.ask(s.a, append), ErrorCode.UNAVAILABLE);
+            s.a.wipe();
+            s.a.start();
         });
     }
 
