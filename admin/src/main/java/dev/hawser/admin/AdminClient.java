@@ -145,9 +145,14 @@ public final class AdminClient {
         return mark(node, new byte[0]);
     }
 
-    /** It fails unless that copy is on the node's disk, where a power loss cannot take it back. */
-    public CompletableFuture<DirectoryMark> storedMark(int node) {
-        return mark(node, new WireWriter().bool(true).toBytes());
+    /**
+     * It fails unless that copy is on the node's disk, where a power loss cannot take it back, and holds {@code known} if
+     * that is given.
+     */
+    public CompletableFuture<DirectoryMark> storedMark(int node, Optional<Position> known) {
+        WireWriter body = new WireWriter().bool(known.isPresent());
+        known.ifPresent(position -> position.write(body));
+        return mark(node, body.toBytes());
     }
 
     private CompletableFuture<DirectoryMark> mark(int node, byte[] body) {

@@ -30,6 +30,8 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.MembershipProof;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +61,8 @@ public final class Directory implements Membership {
     private final AtomicLongArray changedAt;
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
+    /** Of each entry applied, by index. */
+    private final List<Position> positions = Collections.synchronizedList(new ArrayList<>());
     private volatile Position position;
     private volatile Position pinned;
     private volatile Reply.@Nullable Routes routes;
@@ -72,6 +76,7 @@ public final class Directory implements Membership {
         this.genesis = genesis;
         stateMachine = new DirectoryStateMachine(genesis, build);
         position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
+        positions.add(position);
         pinned = position;
         proofs = new Proofs(this);
         authenticator = new Authenticator(genesis.cluster(), stateMachine.accounts);
@@ -103,6 +108,7 @@ public final class Directory implements Membership {
                         .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
                         entry.index(), eventBatch.timeMillis());
             }
+            positions.add(entry.position());
             position = entry.position();
         }
         Set<Integer> changed = topology().shardsChangedSince(before);
@@ -169,6 +175,11 @@ public final class Directory implements Membership {
     /** Of the last entry applied. */
     public Position position() {
         return position;
+    }
+
+    /** Of an entry that has been applied, or null. Equal versions do not make two copies the same; equal positions do. */
+    public @Nullable Position position(long index) {
+        return index > version() ? null : positions.get((int) index);
     }
 
     /**

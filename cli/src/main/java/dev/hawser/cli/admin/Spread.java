@@ -4,8 +4,10 @@ import dev.hawser.admin.Answers;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.ids.Position;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -20,12 +22,15 @@ final class Spread {
 
     private final Admin admin;
     private final long index;
+    /** A false copy may be as long as the true one. */
+    private final Optional<Position> position;
     private Set<Integer> unheard;
 
     /** Nodes that are {@code cutOff} by the order will never hear of it, and are not asked. */
     Spread(Admin admin, Topology topology, long index, Set<Integer> cutOff) {
         this.admin = admin;
         this.index = index;
+        position = admin.evidence().position(index);
         unheard = new TreeSet<>(StaleMajorities.audience(topology));
         unheard.removeAll(cutOff);
     }
@@ -43,7 +48,7 @@ final class Spread {
     boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
         do {
             Set<Integer> asked = unheard;
-            unheard = without(asked, Admin.await(Answers.until(asked, admin.calls()::storedMark,
+            unheard = without(asked, Admin.await(Answers.until(asked, node -> admin.calls().storedMark(node, position),
                     marks -> fewEnough.test(without(asked, marks)), Duration.ZERO)).given());
         } while (!fewEnough.test(unheard) && deadline.pause());
         return fewEnough.test(unheard);

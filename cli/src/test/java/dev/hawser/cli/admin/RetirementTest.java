@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Lease;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,55 @@ class RetirementTest {
             cluster.refused("keys rotate --node 2", "because node 5 did not confirm");
             cluster.start(5);
             cluster.ok("keys rotate --node 2");
+        }
+    }
+
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aNodeWithAnotherHistoryHasNotHeardHoweverLongItIs() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            cluster.ok("keys rotate --node 1");
+            // To node 5, each true position is now as it would be to a false copy.
+            cluster.replace(5, AdminClient.MARK, honest -> (credential, call) -> {
+                byte[] body = call.body();
+                if (body.length > Hash.BYTES) {
+                    body[body.length - 1] ^= 1;
+                }
+                return honest.call(credential, call);
+            });
+            cluster.refused("keys rotate --node 2", "because node 5 did not confirm");
+        }
+    }
+
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aClusterThatIsRestoredFromBeforeARotationServesWithoutItsPinsAndWithTheOldProfile() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
+            int[] all = {1, 2, 3};
+            cluster.ok("tenant create acme");
+            assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme account").exit());
+            cluster.stop(all);
+            for (int node : all) {
+                assertEquals(0, new ProcessBuilder("cp", "-a", "data", "backup")
+                        .directory(cluster.bundle(node).toFile()).start().waitFor());
+            }
+            String profile = Files.readString(cluster.profile);
+            cluster.start(all);
+            cluster.awaitAtRest();
+            cluster.ok("keys rotate --node 1");
+            cluster.ok("keys rotate --node 1");
+            cluster.stop(all);
+            for (int node : all) {
+                cluster.emptyDisk(node);
+                Files.move(cluster.bundle(node).resolve("backup"), cluster.bundle(node).resolve("data"));
+                Path trust = cluster.bundle(node).resolve("keys/trust");
+                assertTrue(Files.readString(trust).contains("directory-position"));
+                Files.writeString(trust, Files.readString(trust).replaceAll("directory-position.*\n", ""));
+            }
+            Files.writeString(cluster.profile, profile);
+            cluster.start(all);
+            cluster.await("it serves", () -> cluster.run("read acme account --raw").out().equals("7"));
+            cluster.ok("tenant create globex");
         }
     }
 

@@ -33,6 +33,7 @@ public final class DirectorySync {
     private final NavigableMap<Long, Integer> notes = new TreeMap<>();
     private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
+    private final Set<Integer> forked = new HashSet<>();
     private final PinnedChain chain;
     private final Pinner pinner;
     private int pulledFrom;
@@ -147,6 +148,7 @@ public final class DirectorySync {
     public void tick() {
         noteRepairs.tick();
         pinner.tick();
+        reportForks();
         // While tracing a late answer is not heard, so the wait allows for a large one.
         if (pulling && loop.now() - pulledAt > (chain.isTracing() ? loop.timeouts.request() : loop.timeouts.retry())) {
             pulling = false;
@@ -158,6 +160,14 @@ public final class DirectorySync {
                 pull(ahead.get(Math.floorMod(turn++, ahead.size())));
             }
         }
+    }
+
+    /** Only the node with the longer copy can see a fork, and it cannot tell which side is false. */
+    private void reportForks() {
+        failureDetector.peers(heartbeat -> heartbeat.directoryVersion() <= loop.directory.version()
+                && !failureDetector.holdsDirectoryOf(heartbeat)).stream().filter(forked::add)
+                .forEach(peer -> loop.alarm("this node and node " + peer + " have different histories of the directory."
+                        + " Stop the one that most nodes differ from, empty its data folder, and start it"));
     }
 
     private void pull(int from) {

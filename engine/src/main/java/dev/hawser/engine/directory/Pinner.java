@@ -49,9 +49,10 @@ final class Pinner {
     }
 
     private boolean isStored(long index) {
-        List<Integer> peers = failureDetector.peers(_ -> true);
+        List<Integer> holders = failureDetector
+                .peers(heartbeat -> heartbeat.directoryVersion() >= index
+                        && failureDetector.holdsDirectoryOf(heartbeat));
         return failureDetector.hasSyncedDirectory(loop.self(), index)
-                && 2 * peers.stream().filter(peer -> failureDetector.hasSyncedDirectory(peer, index)).count() > peers
-                        .size();
+                && 2 * holders.size() > failureDetector.peers(_ -> true).size();
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -70,7 +72,8 @@ public final class FailureDetector {
         heartbeatsStaleUntil = viewedAt;
         selfCheck = new SelfCheck(loop);
         clientAccess = new ClientAccess(loop.self());
-        own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, Heartbeat.UNREACHABLE_HOPS,
+        own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
+                Heartbeat.UNREACHABLE_HOPS,
                 new BitSet());
     }
 
@@ -81,9 +84,10 @@ public final class FailureDetector {
         Heartbeat said = own;
         boolean moving = awake - viewedAwakeAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
+        Position synced = Objects.requireNonNull(loop.directory.position(directoryVersion));
         return new Heartbeat(boot, moving ? said.condition() : said.condition().with(NodeHealth.LOOP_STUCK),
                 said.leadersWanted(), isRecent(last, awake) || of(to) != null, clientAccess.foundAt(to), now,
-                last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), directoryVersion,
+                last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), synced.index(), synced.hash(),
                 moving ? said.directoryHops() : Heartbeat.UNREACHABLE_HOPS, said.led()).encode(format);
     }
 
@@ -157,6 +161,12 @@ public final class FailureDetector {
         return heartbeat != null && (node == loop.self() ? directoryVersion : heartbeat.directoryVersion()) >= version;
     }
 
+    /** Whether this node's copy of the directory holds all that the sender has stored of its own. */
+    public boolean holdsDirectoryOf(Heartbeat heartbeat) {
+        Position mine = loop.directory.position(heartbeat.directoryVersion());
+        return mine != null && (heartbeat.directoryHash() == null || mine.hash().equals(heartbeat.directoryHash()));
+    }
+
     public boolean takeNews() {
         return news.get() && news.getAndSet(false);
     }
@@ -192,7 +202,7 @@ public final class FailureDetector {
         clientAccess.review(heartbeats);
         Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
                 clientAccess.isUnreachable(), heartbeats.stream().map(Heartbeat::condition).toList());
-        Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0,
+        Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
             changes++;

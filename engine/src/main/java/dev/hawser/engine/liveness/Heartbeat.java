@@ -1,8 +1,10 @@
 package dev.hawser.engine.liveness;
 
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param yourClientPort what the sender finds at the receiver's client port
  * @param sentAt the sender's clock, which only the sender interprets
  * @param echo the {@code sentAt} of the last heartbeat heard from the receiver, plus the time since; or 0
+ * @param directoryHash of the entry at {@code directoryVersion}; null in a format that has none
  * @param directoryHops the sender's distance from the directory's leader
  * @param led the shards that the sender leads, by ordinal
  */
 public record Heartbeat(long boot, Condition condition, int leadersWanted, boolean hearsYou,
-        ProbeResult yourClientPort, long sentAt, long echo, long directoryVersion, int directoryHops, BitSet led) {
+        ProbeResult yourClientPort, long sentAt, long echo, long directoryVersion, @Nullable Hash directoryHash,
+        int directoryHops, BitSet led) {
     public static final int UNREACHABLE_HOPS = 32;
 
     /** Compares what concerns every shard that the sender is in. */
@@ -32,10 +36,14 @@ public record Heartbeat(long boot, Condition condition, int leadersWanted, boole
     }
 
     byte[] encode(HeartbeatFormat format) {
-        WireWriter out = new WireWriter(64).i64(boot);
+        WireWriter out = new WireWriter(96).i64(boot);
         format.write(condition, out);
-        out.u8(leadersWanted).bool(hearsYou).u8(yourClientPort.ordinal()).i64(sentAt).i64(echo).number(directoryVersion)
-                .u8(directoryHops);
+        out.u8(leadersWanted).bool(hearsYou).u8(yourClientPort.ordinal()).i64(sentAt).i64(echo)
+                .number(directoryVersion);
+        if (format.hasDirectoryHash()) {
+            Objects.requireNonNull(directoryHash).write(out);
+        }
+        out.u8(directoryHops);
         int previous = 0;
         for (int bit = led.nextSetBit(0); bit >= 0; bit = led.nextSetBit(bit + 1)) {
             out.number(bit - previous);
@@ -46,7 +54,8 @@ public record Heartbeat(long boot, Condition condition, int leadersWanted, boole
 
     static Heartbeat read(WireReader in, HeartbeatFormat format, int shardCount) {
         Heartbeat heartbeat = new Heartbeat(in.i64(), format.read(in), in.u8(), in.bool(), in.choice(ProbeResult.ALL),
-                in.i64(), in.i64(), in.number(), in.u8(), new BitSet(0));
+                in.i64(), in.i64(), in.number(), format.hasDirectoryHash() ? Hash.read(in) : null, in.u8(),
+                new BitSet(0));
         for (long bit = 0; in.hasMore();) {
             bit += in.number();
             WireReader.require(bit <= shardCount, "no such shard");

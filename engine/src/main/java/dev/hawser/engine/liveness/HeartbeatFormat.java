@@ -53,6 +53,10 @@ public enum HeartbeatFormat {
         }
     };
 
+    boolean hasDirectoryHash() {
+        return this != VERSION_2;
+    }
+
     abstract void write(Condition said, WireWriter out);
 
     abstract Condition read(WireReader in);

@@ -124,12 +124,13 @@ public final class DirectoryFreshness {
         }
     }
 
-    /** Peers that are ahead do not count, so one that only claims to be ahead holds nobody back. */
+    /** Peers that are ahead, or have another history, do not count. So one that only claims that holds nobody back. */
     private boolean hasLevelMajority(HostedShard shard) {
         FailureDetector failureDetector = shards.failureDetector;
-        long next = loop.directory.version() + 1;
-        return shard.replica
-                .isMajority(node -> failureDetector.reachable(node) && !failureDetector.hasSyncedDirectory(node, next));
+        return shard.replica.isMajority(node -> {
+            Heartbeat heartbeat = failureDetector.of(node);
+            return heartbeat != null && heartbeat.hearsYou() && failureDetector.holdsDirectoryOf(heartbeat);
+        });
     }
 
     /**
@@ -166,7 +167,7 @@ public final class DirectoryFreshness {
     }
 
     boolean isBehindPeers() {
-        return !shards.failureDetector.peers(heartbeat -> heartbeat.directoryVersion() > loop.directory.version())
+        return !shards.failureDetector.peers(heartbeat -> !shards.failureDetector.holdsDirectoryOf(heartbeat))
                 .isEmpty();
     }
 }

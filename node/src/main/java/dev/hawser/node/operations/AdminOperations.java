@@ -26,6 +26,7 @@ import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -34,6 +35,7 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -68,7 +70,7 @@ public final class AdminOperations {
         operations.registerForAdmins(AdminClient.VERSION,
                 (_, _) -> result(out -> out.number(admin.directory.version())));
         operations.registerForAdmins(AdminClient.MARK,
-                (_, call) -> admin.mark(call.body().length > 0));
+                (_, call) -> admin.mark(call.body()));
         operations.registerForAdmins(AdminClient.POSITION,
                 (_, call) -> admin.position(WireReader.whole(call.body(), WireReader::number)));
         operations.registerForAdmins(AdminClient.OUTCOME,
@@ -123,10 +125,17 @@ public final class AdminOperations {
                 : result(engine.signer().seal(Change.RaiseLevel.digest(directory.cluster(), order, level))::write);
     }
 
-    private Reply mark(boolean onlyIfStored) {
+    /** A body asks for {@link AdminClient#storedMark}. */
+    private Reply mark(byte[] body) {
         DirectoryView view = view();
         int self = node.config().node();
-        return onlyIfStored && !engine.failureDetector().hasSyncedDirectory(self, view.version())
+        Optional<Position> known = body.length == 0
+                ? Optional.empty()
+                : WireReader.whole(body, in -> in.bool() ? Optional.of(Position.read(in)) : Optional.empty());
+        if (known.isPresent() && !known.get().equals(directory.position(known.get().index()))) {
+            return Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory does not hold that entry");
+        }
+        return body.length > 0 && !engine.failureDetector().hasSyncedDirectory(self, view.version())
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node has yet to store its copy of the directory")
                 : result(DirectoryMark.of(self, view)::write);
     }
@@ -136,10 +145,10 @@ public final class AdminOperations {
         if (directory.version() >= index && directory.level() < Build.SECOND_LEVEL) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster is at the first level");
         }
-        Store.Slot slot = directory.version() < index ? null : engine.store().slot(Shards.DIRECTORY, index);
-        return slot == null
+        Position position = directory.position(index);
+        return position == null
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
-                : result(slot.position()::write);
+                : result(position::write);
     }
 
     private DirectoryView view() {

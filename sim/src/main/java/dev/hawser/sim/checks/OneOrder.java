@@ -66,7 +66,7 @@ final class OneOrder extends Check {
     public void stepped(Boot boot) {
         Position applied = boot.engine().directory().position();
         List<History.Fact> log = history.log(DIRECTORY);
-        require(applied.index() == 0
+        require(applied.index() == 0 || history.isForged(applied)
                 || (applied.index() <= log.size()
                         && log.get((int) applied.index() - 1).entry.position().equals(applied)),
                 () -> boot + " has applied " + Words.of(applied) + ", which the directory never committed");

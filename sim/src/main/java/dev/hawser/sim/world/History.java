@@ -11,6 +11,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -150,7 +151,11 @@ public final class History {
     }
 
     public boolean isForged(Fact fact) {
-        return forgeries.contains(fact.entry.hash());
+        return isForged(fact.entry.position());
+    }
+
+    public boolean isForged(Position position) {
+        return forgeries.contains(position.hash());
     }
 
     int[] commits() {
@@ -160,7 +165,7 @@ public final class History {
     }
 
     void see(Directory copy) {
-        if (copy.version() > directory.version()) {
+        if (copy.version() > directory.version() && !isForged(copy.position())) {
             directory = copy;
         }
     }

@@ -7,12 +7,14 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.engine.liveness.HeartbeatFormat;
+import dev.hawser.engine.loop.Settings;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
@@ -34,11 +36,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node's copy of the directory is worth when it starts from the genesis, or rests on one peer's word. */
 class PinnedDirectoryTest {
-    private static Message falseHistory(Stage s, int length, List<Signer> majority) {
+    private static Message.Deltas falseHistory(Stage s, Position after, int length, List<Signer> majority) {
         List<Delta> deltas = new ArrayList<>();
-        Position last = Position.origin(s.world.cluster(), DIRECTORY);
+        Position last = after;
         while (deltas.size() < length) {
-            Entry entry = new Entry(s.world.cluster(), DIRECTORY, 1, last.index() + 1, last.hash(),
+            Entry entry = new Entry(s.world.cluster(), DIRECTORY, Math.max(1, last.term()), last.index() + 1,
+                    last.hash(),
                     new EventBatch(last.index() + 1, 0, new UnsequencedAppend(Id128.ZERO, "", "directory", Id128.ZERO,
                             List.of(Event.binary("false", "", new byte[1])))));
             last = entry.position();
@@ -54,7 +57,8 @@ class PinnedDirectoryTest {
     @ValueSource(ints = {2, 60})
     void aPeerWithAPastMajoritysKeysCannotGiveAnEmptiedNodeAFalseHistory(int length) {
         Stage.play(s -> {
-            Message lie = falseHistory(s, length, List.of(s.a.signer(), s.b.signer(), s.c.signer()));
+            Message lie = falseHistory(s, Position.origin(s.world.cluster(), DIRECTORY), length,
+                    List.of(s.a.signer(), s.b.signer(), s.c.signer()));
             s.rotate(s.a, s.b, s.c);
             s.settle();
             s.run(SECOND);
@@ -77,6 +81,34 @@ class PinnedDirectoryTest {
                 }
                 return s.e.boot().engine().directory().version() == s.world.history.directory().version();
             });
+        });
+    }
+
+    /** The false copy is the longer, so no peer is ahead of it, and it never hears of the revocation. */
+    @Test
+    void aNodeWithAFalseCopyStopsServingAndAnEmptyDiskMendsIt() {
+        Stage.play(s -> {
+            String token = s.commit().token();
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer(), s.c.signer());
+            s.isolate(s.e);
+            s.rotate(s.a, s.b, s.c);
+            s.operator.revokeCredential(s.key);
+            s.until("it is revoked", s.operator::isIdle);
+            Message.Deltas lie = falseHistory(s, s.e.boot().engine().directory().position(), 60, stolen);
+            lie.deltas().forEach(delta -> s.world.history.tolerate(delta.entries().getFirst()));
+            s.network.deliver(Stage.peer(stolen.getFirst()), s.e.boot(), s.forger.frame(lie));
+            s.run(SECOND);
+            assertEquals(lie.deltas().getLast().checkpoint().body().position(),
+                    s.e.boot().engine().directory().position());
+
+            s.network.heal();
+            s.run(Settings.CUT_OFF_MILLIS * MILLI);
+            assertRefused(s.ask(s.e, s.newRead(token)), ErrorCode.UNAVAILABLE);
+            assertRefused(s.ask(s.e, new Request.Confirm(0)), ErrorCode.UNAVAILABLE);
+            assertTrue(s.e.boot().alarms().getFirst().contains("different histories of the directory"));
+            s.e.wipe();
+            s.e.start();
         });
     }
 
