@@ -71,5 +71,5 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [One account of memory, and shares of each pool](shared-pools.md)
 - [Modules, packages and names](layout.md)
 - [A review of the trust boundary](trust-review.md)
-- [Retired keys that made a majority](retired-majorities.md)
+- [Retired keys that made a majority](retired-majorities.md), and [a review of that and other changes](retired-keys-review.md)
 - [Pages, token reads and HTTP: fewer copies and hand-offs](client-paths.md)
