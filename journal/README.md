@@ -12,6 +12,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Blocks: one seal and one ack for many shards' entries](blocks.md)
 - [Format 2: metadata, and a salt for each event](format-2.md)
 - [Damage is mended by writing the segment again](mending.md)
+- [After a blackout, a member that is behind stands aside](standing-aside.md)
 - [Beside BookKeeper](beside-bookkeeper.md)
 - [Bounding uncommitted tails](uncommitted-tails.md)
 - [Admitting appends by their delay](overload.md)

@@ -12,6 +12,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -89,6 +90,11 @@ class DiskFaultsTest {
             s.until("many entries are asked for", () -> copies.held.size() > 32);
             early.forEach(file -> zero(s.c, file));
             copies.remove();
+            Stage.Dam firstCopies = s.dam((_, _, message) -> message instanceof Message.RepairResponse response
+                    && response.shard() == 0 && response.batch().first().body() instanceof ControlEntry);
+            s.until("a copy of the term's first entry is lost", () -> !firstCopies.held.isEmpty());
+            s.run(SECOND);
+            firstCopies.remove();
             s.until("all is repaired", () -> Collections.disjoint(segments(s.c), early) && !s.report(s.c).damaged());
             LongStream.rangeClosed(1, s.last(s.c).index())
                     .forEach(index -> assertNotNull(s.c.boot().store().run(0, index)));
