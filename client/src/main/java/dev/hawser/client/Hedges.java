@@ -50,13 +50,15 @@ final class Hedges {
                 if (now - call.sentAt < patience) {
                     return true;
                 }
+                // Its answer will not be timed, and is likely to take as long again.
+                channel.readTook(2 * (now - call.sentAt));
                 late.accept(channel, call);
             }
         }
         return false;
     }
 
-    private static boolean isShortTokenRead(PendingCall call) {
+    static boolean isShortTokenRead(PendingCall call) {
         return call.request instanceof Request.Read read && read.token() != null && read.limit() <= MOST_EVENTS;
     }
 }

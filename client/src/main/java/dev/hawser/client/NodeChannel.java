@@ -49,6 +49,10 @@ final class NodeChannel implements NodeConnection.Listener {
     /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
     private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int AVERAGED_READS = 16;
+    /** Added to the times of reads, so that a difference in distance alone does not crowd the nearest node. */
+    private static final long NEAR_NANOS = 1_000_000;
+    private static final double LEAST_SHARE = 0.1;
     private static final int CONGESTED_BYTES = 8 << 20;
 
     final String address;
@@ -73,6 +77,7 @@ final class NodeChannel implements NodeConnection.Listener {
     /** The id of the last read that was overdue here, until the node answers it; otherwise 0. */
     private long overdueRead;
     private long overdueAt;
+    private long usualReadNanos;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
     NodeChannel(int node, String address, Dialler dialler, Passes passes, Observer observer, Io io) {
@@ -163,8 +168,25 @@ final class NodeChannel implements NodeConnection.Listener {
         overdueAt = io.nanos();
     }
 
+    /** Takes the time of a short token read, which is mostly its wait for the node's cores. */
+    void readTook(long nanos) {
+        usualReadNanos += (nanos - usualReadNanos) / AVERAGED_READS;
+    }
+
+    /**
+     * The chance that a read which drew this node stays, and does not go to the other. A node that usually takes twice as
+     * long keeps a quarter. It always keeps some, or nobody would notice that it has recovered.
+     */
+    double shareOfReadsBeside(NodeChannel other) {
+        if (readBacklog() != other.readBacklog()) {
+            return readBacklog() < other.readBacklog() ? 1 : 0;
+        }
+        double ratio = (double) (other.usualReadNanos + NEAR_NANOS) / (usualReadNanos + NEAR_NANOS);
+        return Math.min(1, Math.max(LEAST_SHARE, ratio * ratio));
+    }
+
     /** How poor a choice the node is for a read; 0 is best. */
-    int readBacklog() {
+    private int readBacklog() {
         return overdueRead != 0 && io.nanos() - overdueAt < SHUN_NANOS ? Integer.MAX_VALUE : unansweredReads;
     }
 
@@ -210,6 +232,9 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         PendingCall call = take(id);
         if (call != null) {
+            if (equals(call.active) && reply instanceof Reply.Page && Hedges.isShortTokenRead(call)) {
+                readTook(io.nanos() - call.sentAt);
+            }
             observer.replied(this, Objects.requireNonNull(connection).node(), call, reply);
         }
     }

@@ -259,21 +259,16 @@ final class RoutingTable {
         return null;
     }
 
-    /** A place in the list at random, but a node that is slow to answer reads soon gets few more. */
+    /** A place in the list at random, but a node that is slow to answer reads gets few. */
     private int lessBusyOfTwo(List<Integer> candidates) {
         int count = candidates.size();
         int first = io.random().nextInt(count);
-        int waiting = readBacklog(candidates.get(first));
-        if (waiting == 0 || count == 1) {
-            return first;
-        }
-        int second = (first + io.random().nextInt(1, count)) % count;
-        return readBacklog(candidates.get(second)) < waiting ? second : first;
-    }
-
-    private int readBacklog(int node) {
-        NodeChannel channel = channels.get(node);
-        return channel == null ? 0 : channel.readBacklog();
+        int second = count == 1 ? first : (first + io.random().nextInt(1, count)) % count;
+        NodeChannel one = channels.get(candidates.get(first).intValue());
+        NodeChannel other = channels.get(candidates.get(second).intValue());
+        return one == null || other == null || io.random().nextDouble() < one.shareOfReadsBeside(other)
+                ? first
+                : second;
     }
 
     private int favourite(PendingCall call) {

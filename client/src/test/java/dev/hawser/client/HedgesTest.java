@@ -37,6 +37,22 @@ class HedgesTest {
     }
 
     @Test
+    void aNodeWhoseReadsAreLateGetsFewUntilTheyAreNot() {
+        NodeChannel slow = send(1, "token").active;
+        NodeChannel quick = new NodeChannel(2, "", null, null, null, new NettyIo(null));
+        assertEquals(1, slow.shareOfReadsBeside(quick));
+        hedges.wake(100 * MILLI);
+        assertEquals(0.1, slow.shareOfReadsBeside(quick));
+        assertEquals(1, quick.shareOfReadsBeside(slow));
+
+        for (int i = 0; i < 200; i++) {
+            slow.readTook(3 * MILLI);
+            quick.readTook(MILLI);
+        }
+        assertEquals(0.25, slow.shareOfReadsBeside(quick), 0.01);
+    }
+
+    @Test
     void whenEveryReadIsSlowNoneIsLate() {
         for (int i = 0; i < 50; i++) {
             PendingCall call = send(1, "token");
