@@ -11,6 +11,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.engine.loop.Settings;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -135,6 +136,23 @@ class HealthTest {
         s.run(nanos);
         node.boot().pause(false);
         s.run(2 * SECOND);
+    }
+
+    /** Its peers' last heartbeats stay recent for seconds, by the clock that pauses stop. */
+    @Test
+    void pausesDoNotProlongTheTrustOfANodeThatIsCutOff() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            s.isolate(s.e);
+            long deadline = s.world.scheduler.now() + Settings.CUT_OFF_MILLIS * MILLI;
+            while (s.world.scheduler.now() < deadline) {
+                s.e.boot().pause(true);
+                s.run(380 * MILLI);
+                s.e.boot().pause(false);
+                s.run(2 * MILLI);
+            }
+            assertFalse(s.e.boot().engine().isCurrent());
+        });
     }
 
     @Test
