@@ -10,6 +10,7 @@
   <modules>
     <module>testkit</module>
     <module>api</module>
+    <module>pools</module>
     <module>protocol</module>
     <module>peer</module>
     <module>consensus</module>

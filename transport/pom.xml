@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-api</artifactId>
+      <artifactId>hawser-pools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

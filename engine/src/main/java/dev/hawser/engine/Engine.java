@@ -2,7 +2,6 @@ package dev.hawser.engine;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Reservation;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
@@ -37,6 +36,7 @@ import dev.hawser.engine.requests.Proposals;
 import dev.hawser.engine.requests.RequestHandler;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;

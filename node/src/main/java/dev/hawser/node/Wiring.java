@@ -1,6 +1,5 @@
 package dev.hawser.node;
 
-import dev.hawser.api.pools.Payer;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
@@ -18,6 +17,7 @@ import dev.hawser.node.runtime.BufferedRandom;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.EncodedMessage;
+import dev.hawser.pools.Payer;
 import dev.hawser.storage.Store;
 import dev.hawser.transport.Refusal;
 import java.io.IOException;

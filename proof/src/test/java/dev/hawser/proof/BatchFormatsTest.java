@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
-import dev.hawser.api.pools.Footprint;
+import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.wire.MalformedException;

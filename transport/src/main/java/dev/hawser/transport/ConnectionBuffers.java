@@ -1,10 +1,10 @@
 package dev.hawser.transport;
 
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.Pool;
-import dev.hawser.api.pools.Pools;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Pool;
+import dev.hawser.pools.Pools;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.Set;

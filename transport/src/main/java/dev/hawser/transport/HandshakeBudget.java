@@ -1,6 +1,6 @@
 package dev.hawser.transport;
 
-import dev.hawser.api.pools.TokenBucket;
+import dev.hawser.pools.TokenBucket;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

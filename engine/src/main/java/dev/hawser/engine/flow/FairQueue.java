@@ -1,8 +1,8 @@
 package dev.hawser.engine.flow;
 
 import dev.hawser.api.Reply;
-import dev.hawser.api.pools.Payer;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.pools.Payer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.hawser.engine.flow;
 
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.TokenBucket;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.TokenBucket;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package dev.hawser.engine.loop;
 
-import dev.hawser.api.pools.Payer;
 import dev.hawser.peer.message.EncodedMessage;
+import dev.hawser.pools.Payer;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;

@@ -2,9 +2,9 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Payer;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.UnsequencedAppend;

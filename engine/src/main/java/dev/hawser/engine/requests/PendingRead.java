@@ -1,9 +1,9 @@
 package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.directory.Directory;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import java.util.function.Consumer;
 
 /** A read or a feed request, whose reservation grows with its page. */

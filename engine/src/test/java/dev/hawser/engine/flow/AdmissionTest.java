@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.Pools;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Pools;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Payer;
+import dev.hawser.pools.Payer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.KeyWear;
 import dev.hawser.transport.LoopShare;

@@ -1,12 +1,12 @@
 package dev.hawser.node.http;
 
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.pools.Resource;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,10 +2,10 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Footprint;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.pools.Footprint;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,10 +1,10 @@
 package dev.hawser.node.http;
 
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.Pools;
-import dev.hawser.api.pools.Reservation;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Pools;
+import dev.hawser.pools.Reservation;
+import dev.hawser.pools.Resource;
 import dev.hawser.transport.ConnectionBuffers;
 import dev.hawser.transport.Lobby;
 import dev.hawser.transport.LoopShare;

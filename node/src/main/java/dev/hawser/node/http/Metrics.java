@@ -2,14 +2,14 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
-import dev.hawser.api.pools.Pool;
-import dev.hawser.api.pools.Pools;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.Latencies;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.pools.Pool;
+import dev.hawser.pools.Pools;
+import dev.hawser.pools.Resource;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.transport.Refusal;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

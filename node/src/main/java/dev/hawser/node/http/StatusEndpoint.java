@@ -2,9 +2,9 @@ package dev.hawser.node.http;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.pools.Resource;
 import dev.hawser.client.HawserClient;
 import dev.hawser.node.http.status.StatusPage;
+import dev.hawser.pools.Resource;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;

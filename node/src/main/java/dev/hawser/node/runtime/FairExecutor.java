@@ -1,7 +1,7 @@
 package dev.hawser.node.runtime;
 
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.RoundRobin;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.RoundRobin;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;

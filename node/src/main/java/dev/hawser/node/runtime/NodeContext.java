@@ -2,11 +2,11 @@ package dev.hawser.node.runtime;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Pools;
 import dev.hawser.client.HawserClient;
 import dev.hawser.engine.Engine;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeKeys;
+import dev.hawser.pools.Pools;
 import dev.hawser.transport.ConnectionBuffers;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.hawser.node.runtime;
 
-import dev.hawser.api.pools.Payer;
 import dev.hawser.engine.loop.MachineLoad;
+import dev.hawser.pools.Payer;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;

@@ -2,9 +2,9 @@ package dev.hawser.node.runtime;
 
 import dev.hawser.admin.ProofCalls;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Payer;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.pools.Payer;
 import org.jspecify.annotations.Nullable;
 
 /**

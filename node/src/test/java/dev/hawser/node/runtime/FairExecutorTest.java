@@ -2,7 +2,7 @@ package dev.hawser.node.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hawser.api.pools.Payer;
+import dev.hawser.pools.Payer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.hawser.peer.gate;
 
-import dev.hawser.api.pools.TokenBucket;
+import dev.hawser.pools.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.api.pools.Payer;
-import dev.hawser.api.pools.Pools;
+import dev.hawser.pools.Payer;
+import dev.hawser.pools.Pools;
 import dev.hawser.sim.world.Machine;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package dev.hawser.api.pools;
+package dev.hawser.pools;
 
 /** Whose share of the pools a request or a connection uses. */
 public record Payer(Kind kind, String name) {

@@ -1,4 +1,4 @@
-package dev.hawser.api.pools;
+package dev.hawser.pools;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 

@@ -1,4 +1,4 @@
-package dev.hawser.api.pools;
+package dev.hawser.pools;
 
 /**
  * A token bucket kept as a debt in nanoseconds, which time pays off. The caller prices its work in time, and decides

@@ -1,4 +1,4 @@
-package dev.hawser.api.pools;
+package dev.hawser.pools;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
