@@ -148,7 +148,8 @@ public final class Engine {
         sync.tick();
         directoryWriter.tick();
         endorser.review();
-        linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), flusher.statementsSealed(), loop.now());
+        linger.observe(loop.counters.get(Counters.Kind.ENTRIES_STORED), flusher.statementsSealed(),
+                loop.platform.machineLoad(), loop.now());
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();

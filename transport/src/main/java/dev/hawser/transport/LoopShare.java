@@ -20,9 +20,13 @@ import java.util.concurrent.TimeUnit;
  * Shares one network thread among callers. Netty serves every ready socket and every queued task in order, so a caller
  * with a thousand busy connections would make each round of the loop a thousand times as long. Here a caller gets about
  * a millisecond of reading in each round, and large writes go one at a time. The thread never idles on that account.
+ *
+ * <p>Rounds can be long for other reasons, as when the thread also serves peers and runs the engine. Callers then share as much
+ * time as that other work takes, or it would starve them.
  */
 public final class LoopShare {
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long LEAST_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MOST_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final FastThreadLocal<LoopShare> OF_THREAD = new FastThreadLocal<>();
 
     /** One caller's reading. It exists while the caller reads in every round, or has connections parked. */
@@ -39,6 +43,10 @@ public final class LoopShare {
     private final RoundRobin<Runnable> writes = new RoundRobin<>();
     private final Runnable endRound = this::endRound;
     private boolean writing;
+    private long sliceNanos = LEAST_SLICE_NANOS;
+    private long roundBegan;
+    /** The part of this round that callers' reads and large writes have taken. */
+    private long callersNanos;
 
     private LoopShare(EventLoop loop) {
         this.loop = loop;
@@ -58,16 +66,27 @@ public final class LoopShare {
 
     private Reader readerOf(Object caller) {
         if (readers.isEmpty()) {
+            beginRound();
             loop.execute(endRound);
         }
         return readers.computeIfAbsent(caller, absent -> new Reader());
     }
 
+    private void beginRound() {
+        roundBegan = loop.ticker().nanoTime();
+        callersNanos = 0;
+    }
+
     private void endRound() {
+        long otherNanos = loop.ticker().nanoTime() - roundBegan - callersNanos;
+        // It falls slowly, since only some rounds hold a flush or a peer's frame.
+        sliceNanos = Math.max(sliceNanos - sliceNanos / 16, Math.min(otherNanos / readers.size(), MOST_SLICE_NANOS));
+        sliceNanos = Math.max(sliceNanos, LEAST_SLICE_NANOS);
+        beginRound();
         List<Gate> resumed = new ArrayList<>();
         for (Reader reader : readers.values()) {
             if (reader.reads > 0) {
-                reader.perSlice = Math.max(1, SLICE_NANOS * reader.reads / Math.max(1, reader.spentNanos));
+                reader.perSlice = Math.max(1, sliceNanos * reader.reads / Math.max(1, reader.spentNanos));
             }
             for (int i = 0; i < reader.perSlice && !reader.parked.isEmpty(); i++) {
                 resumed.add(reader.parked.remove());
@@ -109,9 +128,11 @@ public final class LoopShare {
             writing = task != null;
         }
         if (task != null) {
+            long began = loop.ticker().nanoTime();
             try {
                 task.run();
             } finally {
+                callersNanos += loop.ticker().nanoTime() - began;
                 queueNextWrite();
             }
         }
@@ -149,10 +170,12 @@ public final class LoopShare {
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             long began = loop.ticker().nanoTime();
             context.fireChannelRead(bytes);
+            long spent = loop.ticker().nanoTime() - began;
             Reader reader = readerOf(caller);
-            reader.spentNanos += loop.ticker().nanoTime() - began;
+            callersNanos += spent;
+            reader.spentNanos += spent;
             reader.reads++;
-            if (!parked && !context.isRemoved() && (reader.spentNanos > SLICE_NANOS || !reader.parked.isEmpty())) {
+            if (!parked && !context.isRemoved() && (reader.spentNanos > sliceNanos || !reader.parked.isEmpty())) {
                 reader.parked.add(this);
                 park(true);
             }

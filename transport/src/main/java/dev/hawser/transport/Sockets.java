@@ -17,7 +17,6 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -28,7 +27,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.Certificate;
@@ -50,8 +48,6 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
     /** Long enough for hundreds of cold JVMs that start together on one machine. */
     public static final int HANDSHAKE_MILLIS = 10_000;
-    /** How long tasks may keep a loop from its sockets. Netty's default is a second. */
-    private static final int TASK_QUANTUM_MILLIS = 1;
     /** The kernel's queue knows no tenants, so it must be kept empty even by a busy loop. On epoll, Netty takes one. */
     private static final int ACCEPTS_PER_ROUND = 256;
 
@@ -66,8 +62,7 @@ public final class Sockets {
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
-                return new SingleThreadIoEventLoop(this, executor, handlers, Integer.MAX_VALUE,
-                        RejectedExecutionHandlers.reject(), TASK_QUANTUM_MILLIS);
+                return new SocketLoop(this, executor, handlers);
             }
         };
     }

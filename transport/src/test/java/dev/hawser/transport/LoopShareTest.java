@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class LoopShareTest {
@@ -37,22 +38,32 @@ class LoopShareTest {
     void aCallerWithManyBusyConnectionsTakesOneTurnInEachRound() throws Exception {
         EventLoopGroup loop = Sockets.loops("test", 1);
         try {
-            InetSocketAddress address = (InetSocketAddress) Sockets
-                    .listen(loop, "a test", "127.0.0.1:0", new ChannelInitializer<>() {
-                        @Override
-                        protected void initChannel(Channel channel) {
-                            channel.pipeline().addLast(new Served(LoopShare.join(channel, "unknown")));
-                        }
-                    }).localAddress();
-            for (int i = 0; i <= NEIGHBOUR; i++) {
-                sockets.add(new Socket(address.getAddress(), address.getPort()));
-                sockets.get(i).setTcpNoDelay(true);
-            }
-            for (int i = 0; i < HOG_CONNECTIONS; i++) {
-                ask(i);
-            }
+            startHog(loop);
             int waitedFor = hogReadsWaitedFor.get(60, TimeUnit.SECONDS);
             assertTrue(waitedFor < HOG_CONNECTIONS / 4, "the neighbour waited for " + waitedFor + " reads");
+        } finally {
+            stop(loop);
+        }
+    }
+
+    @Test
+    void aCallerIsNotStarvedByTheThreadsOtherWork() throws Exception {
+        EventLoopGroup loop = Sockets.loops("test", 1);
+        CompletableFuture<Void> severalReadsInARound = new CompletableFuture<>();
+        AtomicInteger readsBefore = new AtomicInteger();
+        try {
+            startHog(loop);
+            // By now every connection is waiting for its turn.
+            hogReadsWaitedFor.get(60, TimeUnit.SECONDS);
+            loop.scheduleWithFixedDelay(() -> {
+                int reads = Arrays.stream(readsOf).sum();
+                int before = readsBefore.getAndSet(reads);
+                if (before > 0 && reads - before >= 3) {
+                    severalReadsInARound.complete(null);
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }, 0, 1, TimeUnit.NANOSECONDS);
+            severalReadsInARound.get(60, TimeUnit.SECONDS);
         } finally {
             stop(loop);
         }
@@ -93,6 +104,23 @@ class LoopShareTest {
         }
         channel.runPendingTasks();
         assertEquals(List.of("hog", "neighbour", "hog", "hog"), written);
+    }
+
+    private void startHog(EventLoopGroup loop) throws IOException {
+        InetSocketAddress address = (InetSocketAddress) Sockets
+                .listen(loop, "a test", "127.0.0.1:0", new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new Served(LoopShare.join(channel, "unknown")));
+                    }
+                }).localAddress();
+        for (int i = 0; i <= NEIGHBOUR; i++) {
+            sockets.add(new Socket(address.getAddress(), address.getPort()));
+            sockets.get(i).setTcpNoDelay(true);
+        }
+        for (int i = 0; i < HOG_CONNECTIONS; i++) {
+            ask(i);
+        }
     }
 
     private void stop(EventLoopGroup loop) throws IOException {

@@ -3,13 +3,22 @@ package dev.hawser.engine.loop;
 /**
  * Decides how long the loop gathers between flushes. An idle node flushes at once. A busy one waits in proportion to
  * its load, since a flush costs it and each of its peers a packet, a signature and a sync however little it holds.
- * A small node that only follows one leader does not wait: that leader's pause already spaces its flushes.
+ * A small node waits longer still while its core is short of time, and so gets cheaper instead of falling behind. One that
+ * only follows one leader does not wait: that leader's pause already spaces its flushes.
  */
 public final class Linger {
     /** A shorter pause saves less than the timer costs. */
     private static final long MIN_LINGER_NANOS = 250_000;
     /** More than one leader's flushes, and fewer than two's. */
     private static final double MAX_BLOCKS_PER_PAUSE = 1.5;
+    /** With less room than this, waits for the core add more to the tail than a longer pause does. */
+    private static final double AMPLE_ROOM = 0.4;
+    /** A core that is never idle, and loses a tenth of its time to the host. */
+    private static final double NO_ROOM = -0.1;
+    /** By then flushes cost little beside the requests themselves. */
+    private static final long STRAINED_MICROS = 20_000;
+    /** Two readings of the machine's load. A host can take a core's room within a second. */
+    private static final double ROOM_MEMORY_NANOS = 400e6;
 
     private final Settings settings;
     private long entriesThen;
@@ -20,6 +29,7 @@ public final class Linger {
     private int blocksTaken;
     private double blockRate;
     private boolean syncsFirst;
+    private double room = AMPLE_ROOM;
 
     public Linger(Settings settings, long now) {
         this.settings = settings;
@@ -32,22 +42,34 @@ public final class Linger {
     }
 
     /** Takes the totals of entries stored and statements sealed. */
-    public void observe(long entries, long statements, long now) {
+    public void observe(long entries, long statements, MachineLoad machine, long now) {
         if (now - then < 10_000_000) {
             return;
         }
         long sealed = statements - statementsThen;
         rate += ((entries - entriesThen + sealed) * 1e9 / (now - then) - rate) / 2;
         blockRate += (blocksTaken * 1e9 / (now - then) - blockRate) / 2;
+        room += (machine.idle() - machine.stolen() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
         boolean pacedByLeader = settings.syncBeforeSend() && sealed == 0 && blocksTaken > 0
                 && blockRate * settings.maxLingerMicros() <= MAX_BLOCKS_PER_PAUSE * 1e6;
-        long nanos = (long) (settings.maxLingerMicros() * 1000 * load());
+        long nanos = (long) (busyMicros() * 1000 * load());
         lingerNanos = pacedByLeader || nanos < MIN_LINGER_NANOS ? 0 : nanos;
         syncsFirst = settings.syncBeforeSend() && blocksTaken > 0;
         entriesThen = entries;
         statementsThen = statements;
         blocksTaken = 0;
         then = now;
+    }
+
+    /** The pause on a core with no time to spare. */
+    static long strainedMicros(Settings settings) {
+        long longest = settings.syncBeforeSend() ? Math.min(STRAINED_MICROS, settings.failureMillis() * 1000 / 30) : 0;
+        return Math.max(longest, settings.maxLingerMicros());
+    }
+
+    private double busyMicros() {
+        double strain = Math.clamp((AMPLE_ROOM - room) / (AMPLE_ROOM - NO_ROOM), 0, 1);
+        return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
     }
 
     /** Whether a flush waits for its sync before it sends. That pays only if there are others' blocks to ack. */

@@ -120,12 +120,16 @@ public final class Loop {
         return deposit;
     }
 
-    /** Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. */
+    /**
+     * Stops early if the turn grows long: a loop that stops ticking under a backlog would pass for a dead one. A small
+     * node's turn may be as long as its pause, since its thread would only read more meanwhile.
+     */
     public void runPosted() {
+        long longest = Math.max(TURN_NANOS, 1000 * Linger.strainedMicros(settings));
         for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
             task.run();
             runDeferred();
-            if (platform.nanos() - now > TURN_NANOS) {
+            if (platform.nanos() - now > longest) {
                 return;
             }
         }

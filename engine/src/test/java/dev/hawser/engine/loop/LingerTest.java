@@ -11,12 +11,16 @@ class LingerTest {
     private static final long PAUSE_NANOS = 5_000_000;
 
     private static Linger afterASecond(int otherLeaders, boolean leads) {
+        return afterASecond(otherLeaders, leads, 100, new MachineLoad(1, 0.9, 0));
+    }
+
+    private static Linger afterASecond(int otherLeaders, boolean leads, int entriesPerTick, MachineLoad machine) {
         Linger linger = new Linger(Settings.of(1, 600, 600_000, 1L << 30, 1), 0);
         for (long tick = 1; tick <= 20; tick++) {
             for (int block = 0; block < 10 * otherLeaders; block++) {
                 linger.tookBlock();
             }
-            linger.observe(100 * tick, leads ? 10 * tick : 0, 50_000_000 * tick);
+            linger.observe(entriesPerTick * tick, leads ? 10 * tick : 0, machine, 50_000_000 * tick);
         }
         return linger;
     }
@@ -37,6 +41,18 @@ class LingerTest {
     void oneOfSeveralLeadersSyncsFirstSoThatItsAcksGoWithItsEntries() {
         assertEquals(PAUSE_NANOS, afterASecond(1, true).lingerNanos());
         assertTrue(afterASecond(1, true).syncsFirst());
+    }
+
+    @Test
+    void thePauseGrowsAsTheCoreRunsOutOfTime() {
+        assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, MachineLoad.unknown(1)).lingerNanos());
+        assertEquals(9e6, (double) afterASecond(4, true, 100, new MachineLoad(1, 0.3, 0.05)).lingerNanos(), 0.5e6);
+        assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.3)).lingerNanos());
+    }
+
+    @Test
+    void aLoneAppendDoesNotWaitOnAMachineThatOthersKeepBusy() {
+        assertEquals(0, afterASecond(0, false, 0, new MachineLoad(1, 0, 0.3)).lingerNanos());
     }
 
     @Test

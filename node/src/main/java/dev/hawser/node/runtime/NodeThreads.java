@@ -53,6 +53,9 @@ public final class NodeThreads implements AutoCloseable {
     /** For a node that has the process to itself. */
     public static NodeThreads forOneNode(int networkThreads) {
         int cores = Runtime.getRuntime().availableProcessors();
+        if (cores == 1) {
+            CompilerPriority.lower();
+        }
         return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1);
     }
 

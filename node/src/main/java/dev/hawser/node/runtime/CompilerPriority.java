@@ -1,0 +1,58 @@
+package dev.hawser.node.runtime;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * Makes the optimising compiler give way to the node. On a full core the scheduler gives both the same share, so code that
+ * runs for the first time, as in a fault, halves the node's speed when it can least afford that. The JVM's own flag for
+ * this warns unless it runs as root, and also slows the quick compiler, which a cold node needs.
+ */
+final class CompilerPriority {
+    private static final String THREAD_NAME = "C2 Compiler";
+    /** About a tenth of an ordinary thread's share. */
+    private static final int NICE = 10;
+    private static final int PRIO_PROCESS = 0;
+
+    private CompilerPriority() {}
+
+    /** It is only a hint, so it does nothing where the system hides the threads or refuses. */
+    static void lower() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (nameOf(thread).startsWith(THREAD_NAME)) {
+                    setNice(Integer.parseInt(thread.getFileName().toString()));
+                }
+            }
+        } catch (IOException hidden) {
+            // The compiler keeps its priority.
+        }
+    }
+
+    private static String nameOf(Path thread) throws IOException {
+        try {
+            return Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
+        } catch (NoSuchFileException ended) {
+            return "";
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static void setNice(int thread) {
+        Linker linker = Linker.nativeLinker();
+        ValueLayout number = ValueLayout.JAVA_INT;
+        try {
+            int _ = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(number, number, number, number)).invokeExact(PRIO_PROCESS, thread, NICE);
+        } catch (Throwable e) {
+            throw new LinkageError("setpriority", e);
+        }
+    }
+}
