@@ -5,7 +5,9 @@ import dev.hawser.api.Request;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +117,17 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     @Override
     protected void encode(Outgoing item, WireWriter out) {
         Envelopes.writeRequest(item.id(), item.request(), item.shown(), out);
+    }
+
+    /**
+     * On a connection that is mostly idle, Linux acknowledges a reply at once, in a packet of its own. Told not to, it
+     * waits up to 40 ms for the next request to carry that. The kernel forgets this whenever the wait runs out.
+     */
+    @Override
+    protected void written(ChannelFuture write) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
+        }
     }
 
     @Override
