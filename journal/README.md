@@ -74,3 +74,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A review of the trust boundary](trust-review.md)
 - [Retired keys that made a majority](retired-majorities.md), and [a review of that and other changes](retired-keys-review.md)
 - [Pages, token reads and HTTP: fewer copies and hand-offs](client-paths.md)
+- [A burst waits, and overload is refused](one-admission.md)

@@ -17,7 +17,10 @@ final class AppendBacklog {
     private static final int LEAST_LIMIT = 8;
 
     private final Overload overload = new Overload();
-    private int waiting;
+    private int unanswered;
+    private long sent;
+    /** The node has read this many, since it has acknowledged the last of them. */
+    private long passed;
     private long limit = Long.MAX_VALUE;
     private boolean everAcknowledged;
     private long acknowledgedAt;
@@ -37,11 +40,18 @@ final class AppendBacklog {
         if (now - periodStart >= Overload.PERIOD_NANOS) {
             review(now);
         }
-        refused += waiting >= limit ? 1 : 0;
-        return waiting < limit;
+        boolean admits = waiting() < limit;
+        refused += admits ? 0 : 1;
+        return admits;
+    }
+
+    /** One that has been overtaken is in the node's own queue, as a heavy tenant's is, and must not hold up the others. */
+    private long waiting() {
+        return Math.min(unanswered, sent - passed);
     }
 
     private void review(long now) {
+        long waiting = waiting();
         boolean begins = overload.begins(anyQuick ? 0 : acknowledged, waiting, overflowed)
                 && (waiting > HARMLESS_BACKLOG || overflowed);
         long shortLine = acknowledged * SHORT_WAIT_NANOS / (now - periodStart);
@@ -56,13 +66,18 @@ final class AppendBacklog {
         overflowed = false;
     }
 
-    /** Counts appends that are sent, or with a negative number those that are no longer waited for. */
-    void add(int appends) {
-        waiting += appends;
+    /** Counts an append that is sent, and returns its place. */
+    long add() {
+        unanswered++;
+        return ++sent;
+    }
+
+    void remove() {
+        unanswered--;
     }
 
     void clear() {
-        waiting = 0;
+        unanswered = 0;
         limit = Long.MAX_VALUE;
     }
 
@@ -71,7 +86,8 @@ final class AppendBacklog {
         overflowed = true;
     }
 
-    void acknowledged(long sentAt, long now) {
+    void acknowledged(long place, long sentAt, long now) {
+        passed = Math.max(passed, place);
         acknowledged++;
         anyQuick |= now - sentAt < SLOW_NANOS;
         everAcknowledged = true;

@@ -145,7 +145,7 @@ final class NodeChannel implements NodeConnection.Listener {
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
-            appends.add(call.isAppend() ? 1 : 0);
+            call.place = call.isAppend() ? appends.add() : 0;
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
             open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
         }
@@ -157,7 +157,9 @@ final class NodeChannel implements NodeConnection.Listener {
 
     private @Nullable PendingCall take(long id) {
         PendingCall call = unanswered.remove(id);
-        appends.add(call != null && call.isAppend() ? -1 : 0);
+        if (call != null && call.isAppend()) {
+            appends.remove();
+        }
         unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
         return call;
     }

@@ -260,7 +260,7 @@ final class Router implements NodeChannel.Observer {
         call.attemptEnded(channel, true);
         hedges.answered(call, ioThread.now());
         if (call.isAppend()) {
-            channel.appends.acknowledged(call.sentAt, ioThread.now());
+            channel.appends.acknowledged(call.attempts == 1 ? call.place : 0, call.sentAt, ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {
             routingTable.leads(call.shard, channel.node());

@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 class AppendBacklogTest {
     private static final long MILLI = 1_000_000;
 
+    private record Sent(long place, long at) {}
+
     private final AppendBacklog backlog = new AppendBacklog(0);
-    private final ArrayDeque<Long> sent = new ArrayDeque<>();
+    private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private long now;
     private long delay;
     private int served;
@@ -20,15 +22,15 @@ class AppendBacklogTest {
     private void run(int millis, int offered, int capacity) {
         for (int i = 0; i < millis; i++) {
             now += MILLI;
-            for (int n = 0; n < capacity && !sent.isEmpty() && now - sent.peek() >= delay; n++) {
-                backlog.add(-1);
-                backlog.acknowledged(sent.remove(), now);
+            for (int n = 0; n < capacity && !sent.isEmpty() && now - sent.peek().at() >= delay; n++) {
+                Sent append = sent.remove();
+                backlog.remove();
+                backlog.acknowledged(append.place(), append.at(), now);
                 served++;
             }
             for (int n = 0; n < offered; n++) {
                 if (backlog.admits(now)) {
-                    backlog.add(1);
-                    sent.add(now);
+                    sent.add(new Sent(backlog.add(), now));
                 } else {
                     refused++;
                 }
@@ -61,6 +63,18 @@ class AppendBacklogTest {
     }
 
     @Test
+    void appendsThatTheNodeHoldsBackDoNotCloseTheConnectionToOthers() {
+        run(8000, 10, 5);
+        for (int held = 0; held < 5000; held++) {
+            backlog.add();
+        }
+        sent.add(new Sent(backlog.add(), now));
+        int before = served;
+        run(3000, 10, 5);
+        assertTrue(served - before > 3000 * 5 * 0.95, "served " + (served - before));
+    }
+
+    @Test
     void sheddingEndsOnAPathThatIsOnlyLong() {
         delay = 600 * MILLI;
         run(6000, 10, 5);
@@ -75,7 +89,7 @@ class AppendBacklogTest {
     void aBacklogThatOtherAppendsOvertakeIsLeftToTheNode() {
         for (int i = 0; i < 100; i++) {
             run(100, 10, 5);
-            backlog.acknowledged(now - 5 * MILLI, now);
+            backlog.acknowledged(0, now - 5 * MILLI, now);
         }
         assertEquals(0, refused);
     }
