@@ -8,6 +8,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 
 - [One rule for the client: signed routes and leases](client-trust.md)
 - [One round for every client](one-round.md)
+- [One verdict on a node, and leadership that follows it](node-health.md)
 - [Admin commands take two nodes' word](two-witnesses.md)
 - [Blocks: one seal and one ack for many shards' entries](blocks.md)
 - [Format 2: metadata, and a salt for each event](format-2.md)
