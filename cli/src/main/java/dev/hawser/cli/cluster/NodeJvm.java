@@ -102,6 +102,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
             // At a fixed address the class cache needs no patching, so every process shares all of its pages.
             command.addAll(List.of("-Xss256k", "-XX:TrimNativeHeapInterval=2000", "-XX:+UnlockDiagnosticVMOptions",
                     "-XX:ArchiveRelocationMode=0"));
+        }
+        if (crowded() || (nodes > FEW_NODES && processes() > cores)) {
             // The optimising compiler would take half the machine for minutes, to do the same work in every process.
             command.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dhawser.nativeDigests=true"));
         }
