@@ -68,8 +68,8 @@ public final class Budget {
         return switch (urgency) {
             case BLOCKING -> 1;
             case INDEX -> 0.1;
-            case REDUNDANCY -> 0.06;
-            case MOVE -> 0.04;
+            case REDUNDANCY -> 0.12;
+            case MOVE -> 0.08;
             case UPKEEP -> 0.01;
         };
     }

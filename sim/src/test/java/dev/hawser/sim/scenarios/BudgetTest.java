@@ -85,7 +85,7 @@ class BudgetTest {
         play((s, traffic) -> {
             leaveIdle(s, 0, s.nodes.get(busy));
             double share = shareOfACopy(s, s.nodes.get(busy));
-            assertTrue(share > 0.03 && share < 0.07, "it took " + share);
+            assertTrue(share > 0.06 && share < 0.14, "it took " + share);
         });
     }
 
@@ -93,7 +93,7 @@ class BudgetTest {
     void aMoveEndsThoughItsShardGrowsFasterThanTheLeastShareCopies() {
         play(0, (s, traffic) -> {
             Machine f = s.nodes.get(5);
-            Stream.of(s.a, f).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / 10, 0, 0)));
+            Stream.of(s.a, f).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / 20, 0, 0)));
             Traffic more = new Traffic(s, Stage.TENANT, s.key).start(100);
             s.run(4 * SECOND);
             s.moveAndWait(s.a, s.b, s.c, s.d, f);
@@ -115,7 +115,7 @@ class BudgetTest {
         play((s, traffic) -> {
             Machine f = s.nodes.get(5);
             long end = s.last(s.a).index();
-            leaveIdle(s, 0.3, s.a);
+            leaveIdle(s, 0.6, s.a);
             s.e.kill();
             s.e.wipe();
             s.e.start();
@@ -130,7 +130,8 @@ class BudgetTest {
     @Test
     void aCopyThatAppendsWaitForIsNotPaced() {
         play((s, traffic) -> {
-            leaveIdle(s, 0, s.a, s.c);
+            Stream.of(s.a, s.c).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / 2, 0, 0)));
+            s.run(4 * SECOND);
             s.isolate(s.c);
             for (int bytes = 0; bytes < HISTORY_BYTES; bytes += 4000) {
                 s.commit(List.of(s.a), s.newAppend(-1, 4000));

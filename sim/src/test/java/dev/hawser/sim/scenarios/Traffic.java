@@ -25,9 +25,9 @@ final class Traffic {
         shard = stage.world.history.directory().tenant(tenant).shards().shardOf(Stage.STREAM);
     }
 
-    /** Starts the stage's own tenant, on machines that report no idle time. */
+    /** Starts the stage's own tenant, on half-core machines with no idle time, which each start five moves a second. */
     static Traffic onBusyMachines(Stage stage, int perSecond) {
-        stage.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(1, 0, 0)));
+        stage.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(0.5, 0, 0)));
         Traffic traffic = new Traffic(stage, Stage.TENANT, stage.key).start(perSecond);
         stage.run(3 * SECOND);
         return traffic;
