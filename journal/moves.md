@@ -1,7 +1,8 @@
 # Moves and removals under load
 
 300 shards should move with a stall within 250 ms and a p99 within 50 ms. Fifteen JVMs share 32 cores here, and more than
-half of the cores are busy before the move starts. [The runs](runs-on-one-machine.md#changes-under-load) have the result.
+half of the cores are busy before the move starts. [The runs](runs-on-one-machine.md#changes-under-load) have the result. [One budget](budget.md) has
+since replaced the pacing described here.
 
 ## Pacing a catch-up (14e3d7d)
 
