@@ -42,6 +42,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [When a removal is complete](removal.md)
 - [Links and lanes](links-and-lanes.md)
 - [The loop waits for memory](cache-misses.md)
+- [What a full node pays for each entry](per-entry-cost.md)
 - [A review by a model that did not write the code](model-review.md)
 - [Moves and removals under load](moves.md)
 - [A new user's trial](new-user-trial.md)
