@@ -1,12 +1,12 @@
 # A review of the changes since format 2
 
 A model that wrote none of the code read the changes since 48d06e0 for wrong answers, loss and leaks within the threat model. It is a
-model-made review, of about an hour. It read retired keys, the directory's pin, the client's round, feeds and the rule for standing aside line by
+model-made review. It read retired keys, the directory's pin, the client's round, feeds and the rule for standing aside line by
 line; of storage and of the certificates it read the main paths.
 
 ## Faults
 
-Each of the first three failed a simulator script before its fix. The fourth was found by reading, and its test came with the fix.
+Each of the first three failed a simulator script before its fix. The fourth was found by reading, and its test came with the fix. The fifth failed a test of the command first.
 
 | Fault | Cause | Now |
 |---|---|---|
@@ -14,6 +14,7 @@ Each of the first three failed a simulator script before its fix. The fourth was
 | A replica kept a forged commit for good. | The audit looked only at present members, and only when their shard changed. A replica that heard of a move first, and of the old members' keys later, never looked. By reading, a forged log could also move itself past their generation. | Every rise of a floor is compared with every generation. |
 | A misled leader that had heard of the retirement acknowledged a retry as a duplicate. | Reads waited for the audit, and "duplicate" did not. | It waits too. New appends do not. |
 | A retirement, or a credential's revocation, counted a node with a false directory as having heard. | It compared versions. | The node must hold the position that a majority of the directory gives. |
+| `keys revoke` completed before the logs had the floor, though a member had not heard. | It waited only for members that were silent to the operator. One can answer the operator and be cut off from its peers. | It waits for any member that has not heard. |
 
 Options for the false directory:
 
@@ -46,7 +47,7 @@ can still elect a forged tail, as they could before.
 - After `keys rotate --all` a node that is down holds retirements up. Removing it needs only the others, and with two down the second removal completes both.
 - Restoring every data folder from before a rotation also needs the profiles from before it. The manual left that out; it is now a test.
   A restore from before a removal was not tried.
-- No test covers the command's wait for shards' logs, or its refusal to count a copy that is not yet on the disk.
+- No test covers the command's refusal to count a copy that is not yet on the disk.
 
 ## Changed tests
 

@@ -5,6 +5,8 @@ import dev.hawser.admin.Names;
 import dev.hawser.api.Lease;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -19,7 +21,7 @@ final class Retirement {
     private final Set<Integer> retired;
     private final Spread spread;
     private final StaleMajorities majorities;
-    /** Silent members of shards whose logs still honour the keys. One could be elected with entries that those sealed. */
+    /** Unheard members of shards whose logs still honour the keys. One could be elected with entries that those sealed. */
     private Set<Integer> electable = Set.of();
     private @Nullable Deadline leases;
 
@@ -43,9 +45,14 @@ final class Retirement {
     private boolean awaitLogs(Deadline deadline) throws InterruptedException {
         do {
             ClusterStatus status = admin.status();
-            electable = status.shardsHonouringOldKeys(retired::contains).stream()
-                    .flatMap(shard -> status.shard(shard).members().stream()).filter(spread.unheard()::contains)
-                    .filter(node -> status.silent().containsKey(node)).collect(Collectors.toCollection(TreeSet::new));
+            Set<Integer> members = status.shardsHonouringOldKeys(retired::contains).stream()
+                    .flatMap(shard -> status.shard(shard).members().stream()).collect(Collectors.toSet());
+            if (!Collections.disjoint(spread.unheard(), members)) {
+                // The first wait did not stay for nodes that were only slower than the rest.
+                spread.await(unheard -> Collections.disjoint(unheard, members), new Deadline(Duration.ZERO));
+            }
+            electable = spread.unheard().stream().filter(members::contains)
+                    .collect(Collectors.toCollection(TreeSet::new));
         } while (!electable.isEmpty() && deadline.pause());
         return electable.isEmpty();
     }

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Lease;
+import dev.hawser.api.Reply;
 import dev.hawser.client.Profile;
 import dev.hawser.client.files.TrustRootFile;
 import dev.hawser.protocol.Shards;
@@ -19,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +96,21 @@ class RetirementTest {
                 return honest.call(credential, call);
             });
             cluster.refused("keys rotate --node 2", "because node 5 did not confirm");
+        }
+    }
+
+    /** Node 5 answers the operator, but has not heard. One key could feed it a tail with which it would be elected. */
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aRevocationWaitsForTheLogsOfShardsWithAMemberThatHasNotHeard() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            Map<Integer, byte[]> firstReports = new ConcurrentHashMap<>();
+            IntStream.rangeClosed(1, 5).forEach(node -> cluster.misreport(node, AdminClient.STATUS,
+                    report -> firstReports.computeIfAbsent(node, _ -> report)));
+            cluster.status();
+            cluster.replace(5, AdminClient.MARK,
+                    _ -> (_, _) -> Reply.Failure.of(ErrorCode.BEHIND, "it has not heard"));
+            cluster.refused("keys revoke --node 1", "because node 5 did not confirm");
         }
     }
 
