@@ -81,3 +81,17 @@ A third model compared the table with the code, field by field.
 enough to show that a node is in touch. The price is that the survivors of a lost majority stop serving token reads too. A
 few seconds would bound the leak better, and make every short partition an outage for reads. The repair grace is when the
 others give the node up, and needs no new setting.
+
+## Reports that began beside the liar
+
+`reportsGetPastANode...` plays one seed, and went red when unrelated changes moved its random draws. We suspected the pacing of
+records and the new rule for retirements; it was neither. A node whose only shortest way was the liar got one report in twenty past
+it, since only a detour left that way. A report's first step by the map is now to any peer.
+
+| Simulated seconds until 16 keys are retired | Median | Worst | Over 60 s |
+|---|---|---|---|
+| Before, 60 seeds | 23 | 133 | 8 |
+| **First step to any peer,** 100 seeds | 11 | 23 | 0 |
+| That, and every report also by the map, 100 seeds | 4 | 9 | 0 |
+
+The last would send half as many reports again, by calculation, in every cluster that has no liar.

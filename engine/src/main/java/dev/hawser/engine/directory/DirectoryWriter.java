@@ -115,7 +115,8 @@ public final class DirectoryWriter {
         if (shard != null && shard.replica.leads()) {
             take(report.record());
         } else if (report.hopsLeft() > 0) {
-            int next = report.byMap() ? routes.nextByMap() : routes.nextByHeartbeats();
+            boolean firstStep = report.hopsLeft() >= Heartbeat.UNREACHABLE_HOPS;
+            int next = report.byMap() ? routes.nextByMap(firstStep) : routes.nextByHeartbeats();
             if (next != 0) {
                 flusher.send(next, new Message.Report(Math.min(report.hopsLeft(), Heartbeat.UNREACHABLE_HOPS) - 1,
                         report.byMap(), report.record()));

@@ -39,8 +39,11 @@ final class ReportRoutes {
         return anyOf(shards.failureDetector.peers(heartbeat -> heartbeat.directoryHops() < hops));
     }
 
-    /** Returns 0 if there is no way. The directory's members know their leader by its term's proof. */
-    int nextByMap() {
+    /**
+     * Returns 0 if there is no way. The directory's members know their leader by its term's proof. A report's first
+     * step is to any peer, because all of a node's shortest ways may pass through one neighbour.
+     */
+    int nextByMap(boolean firstStep) {
         HostedShard directory = shards.get(Shards.DIRECTORY);
         List<Integer> peers = shards.failureDetector.peers(_ -> true);
         if (directory != null && peers.contains(directory.replica.leader())) {
@@ -48,7 +51,8 @@ final class ReportRoutes {
         }
         int own = distance(loop.self());
         List<Integer> nearer = peers.stream().filter(peer -> distance(peer) < own).toList();
-        return anyOf(nearer.isEmpty() || loop.platform.random().nextInt(DETOUR_ONE_IN) == 0 ? peers : nearer);
+        boolean detour = firstStep || nearer.isEmpty() || loop.platform.random().nextInt(DETOUR_ONE_IN) == 0;
+        return anyOf(detour ? peers : nearer);
     }
 
     private int distance(int node) {
