@@ -15,6 +15,8 @@
     <module>peer</module>
     <module>consensus</module>
     <module>storage</module>
+    <module>archive</module>
+    <module>stores</module>
     <module>directory</module>
     <module>engine</module>
     <module>proof</module>

@@ -1,0 +1,56 @@
+package dev.hawser.archive.store;
+
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Named, immutable objects: a folder or a bucket. Nothing that it says is believed, so a caller checks what it reads.
+ * It has no way to delete or replace an object.
+ *
+ * <p>Every call may wait for a long time, is safe from any thread, and fails with {@link StoreException}. A name is
+ * parts joined by slashes, and names sort as strings.
+ */
+public interface ObjectStore extends AutoCloseable {
+    record Item(String name, long size) {}
+
+    /**
+     * Stores the object durably, unless the name is taken: then it changes nothing, and returns. A call that fails may
+     * have stored it too. Only reading it back shows what the name holds.
+     */
+    void put(String name, Content content);
+
+    /** Exactly those bytes of the object. */
+    byte[] get(String name, long offset, int length);
+
+    /** The object from an offset to its end. Closing the stream early does not fetch the rest. */
+    InputStream open(String name, long offset);
+
+    /**
+     * The next few objects under a folder, at any depth, in order. A page of any length may have another after it:
+     * only an empty one is the end.
+     *
+     * @param folder empty, or ending in a slash
+     * @param after empty, or a name that need not exist
+     */
+    List<Item> list(String folder, String after);
+
+    /** Every object under a folder that the store admits to, after a name. */
+    default List<Item> listAll(String folder, String after) {
+        List<Item> all = new ArrayList<>();
+        String last = after;
+        for (List<Item> page = list(folder, last); !page.isEmpty(); page = list(folder, last)) {
+            for (Item item : page) {
+                if (!item.name().startsWith(folder) || item.name().compareTo(last) <= 0) {
+                    throw StoreException.wrong(folder, "its listing is out of order");
+                }
+                last = item.name();
+                all.add(item);
+            }
+        }
+        return all;
+    }
+
+    @Override
+    default void close() {}
+}

@@ -1,0 +1,44 @@
+package dev.hawser.archive.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** An object store failed, or gave what it should not have. No kind means that the data never existed. */
+public final class StoreException extends RuntimeException {
+    public enum Kind {
+        /** It cannot be reached, or is not mounted. */
+        UNAVAILABLE,
+        /** It refuses the credentials, or what they are used for. */
+        DENIED, FULL,
+        /** It says that it has no such object. */
+        MISSING,
+        /** What it gave fails its check. */
+        WRONG
+    }
+
+    private final Kind kind;
+
+    public StoreException(Kind kind, String message) {
+        this(kind, message, null);
+    }
+
+    public StoreException(Kind kind, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.kind = kind;
+    }
+
+    public static StoreException missing(String name) {
+        return new StoreException(Kind.MISSING, "the archive has no " + name);
+    }
+
+    public static StoreException wrong(String name, String problem) {
+        return new StoreException(Kind.WRONG, "the archive's " + name + " is damaged: " + problem);
+    }
+
+    public static StoreException tooShort(String name) {
+        return wrong(name, "it ends early");
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+}

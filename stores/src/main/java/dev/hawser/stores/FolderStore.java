@@ -1,0 +1,196 @@
+package dev.hawser.stores;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.store.StoreException.Kind;
+import dev.hawser.files.Syncs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Objects as files in a folder, which is usually a shared mount. The folder holds a marker, so that the empty folder
+ * under a lost mount is taken neither for an empty archive nor for a place to write.
+ */
+public final class FolderStore implements ObjectStore {
+    public static final String MARKER = "hawser-archive";
+    private static final byte[] MARKER_TEXT = """
+            This folder is a Hawser archive. It may hold the only copy of old events: change nothing in it.
+            """.getBytes(StandardCharsets.UTF_8);
+    /** Listings leave out names that begin so: uploads under way, and a file server's own folders. */
+    private static final String HIDDEN = ".";
+    private static final int COPY_BYTES = 1 << 18;
+
+    private final Path root;
+
+    /** It touches nothing until it is used. */
+    public FolderStore(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    /** Makes the folder an archive. Only an operator's command may: a node cannot tell whether it is mounted. */
+    public static FolderStore create(Path root) {
+        FolderStore store = new FolderStore(root);
+        try {
+            Files.createDirectories(store.root);
+            store.write(store.root.resolve(MARKER), Content.of(MARKER_TEXT));
+            Syncs.syncParents(store.root);
+        } catch (IOException e) {
+            throw store.failure("make", e);
+        }
+        return store;
+    }
+
+    @Override
+    public void put(String name, Content content) {
+        requireMounted();
+        try {
+            write(path(name), content);
+        } catch (IOException e) {
+            throw failure("write " + name + " to", e);
+        }
+        requireMounted();
+    }
+
+    private void write(Path file, Content content) throws IOException {
+        Path folder = file.resolveSibling(".").normalize();
+        if (!Files.exists(file)) {
+            Files.createDirectories(folder);
+            Path partial = folder.resolve(HIDDEN + UUID.randomUUID() + ".partial");
+            try {
+                copy(content, partial);
+                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+        }
+        // Also for a file or folder that was there: whoever made it may have stopped before syncing.
+        for (Path each = folder; each != null && each.startsWith(root); each = each.getParent()) {
+            Syncs.sync(each);
+        }
+    }
+
+    private static void copy(Content content, Path to) throws IOException {
+        try (InputStream in = content.open();
+                FileChannel file = FileChannel.open(to, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            byte[] buffer = new byte[(int) Math.min(COPY_BYTES, content.size() + 1)];
+            for (int count; (count = in.readNBytes(buffer, 0, buffer.length)) > 0;) {
+                Channels.newOutputStream(file).write(buffer, 0, count);
+            }
+            if (file.size() != content.size()) {
+                throw new IOException("the upload has " + file.size() + " of its " + content.size() + " bytes");
+            }
+            file.force(true);
+        }
+    }
+
+    @Override
+    public byte[] get(String name, long offset, int length) {
+        byte[] bytes = new byte[length];
+        try (InputStream in = open(name, offset)) {
+            if (in.readNBytes(bytes, 0, length) < length) {
+                throw StoreException.tooShort(name);
+            }
+        } catch (IOException e) {
+            throw failure("read " + name + " from", e);
+        }
+        return bytes;
+    }
+
+    @Override
+    public InputStream open(String name, long offset) {
+        try {
+            return Channels.newInputStream(FileChannel.open(path(name)).position(offset));
+        } catch (NoSuchFileException e) {
+            requireMounted();
+            throw StoreException.missing(name);
+        } catch (IOException e) {
+            throw failure("read " + name + " from", e);
+        }
+    }
+
+    @Override
+    public List<Item> list(String folder, String after) {
+        List<Item> items = new ArrayList<>();
+        try {
+            collect(folder, after, items);
+        } catch (IOException e) {
+            throw failure("list", e);
+        } catch (DirectoryIteratorException e) {
+            throw failure("list", Objects.requireNonNull(e.getCause()));
+        }
+        requireMounted();
+        items.sort(Comparator.comparing(Item::name));
+        return items;
+    }
+
+    private void collect(String folder, String after, List<Item> items) throws IOException {
+        if (!Files.isDirectory(path(folder)) && Files.notExists(path(folder))) {
+            return;
+        }
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(path(folder))) {
+            for (Path child : children) {
+                String name = folder + child.getFileName();
+                boolean passed = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
+                if (!passed && !name.startsWith(HIDDEN, folder.length()) && !name.equals(MARKER)) {
+                    BasicFileAttributes file = Files.readAttributes(child, BasicFileAttributes.class);
+                    if (file.isDirectory()) {
+                        collect(name + "/", after, items);
+                    } else if (name.compareTo(after) > 0) {
+                        items.add(new Item(name, file.size()));
+                    }
+                }
+            }
+        }
+    }
+
+    private Path path(String name) {
+        Path path = root.resolve(name).normalize();
+        if (!path.startsWith(root)) {
+            throw new IllegalArgumentException("an object's name leads out of the archive: " + name);
+        }
+        return path;
+    }
+
+    private void requireMounted() {
+        try {
+            Files.size(root.resolve(MARKER));
+        } catch (NoSuchFileException e) {
+            throw new StoreException(Kind.UNAVAILABLE,
+                    "the folder " + root + " has no file `" + MARKER + "`: it is not mounted, or is not an archive");
+        } catch (IOException e) {
+            throw failure("open", e);
+        }
+    }
+
+    private StoreException failure(String verb, IOException cause) {
+        boolean denied = cause instanceof AccessDeniedException;
+        String reason = denied ? "permission denied for " + cause.getMessage() : String.valueOf(cause.getMessage());
+        // Java gives an error's text, and not its number.
+        boolean full = reason.contains("No space left") || reason.contains("quota exceeded");
+        return new StoreException(denied ? Kind.DENIED : full ? Kind.FULL : Kind.UNAVAILABLE,
+                "cannot " + verb + " the archive " + root + ": " + reason, cause);
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+}

@@ -1,0 +1,56 @@
+package dev.hawser.stores;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderStoreTest extends StoreContract {
+    @TempDir
+    Path folder;
+
+    @Override
+    protected ObjectStore store() {
+        return FolderStore.create(folder);
+    }
+
+    @Test
+    void theFolderUnderALostMountIsNeitherEmptyNorWrittenTo() throws IOException {
+        ObjectStore store = new FolderStore(folder);
+        assertTrue(fails(Kind.UNAVAILABLE, () -> store.list("", "")).getMessage().contains("not mounted"));
+        fails(Kind.UNAVAILABLE, () -> store.get("a/x", 0, 1));
+        fails(Kind.UNAVAILABLE, () -> store.put("a/x", Content.of(bytes(1))));
+        assertEquals(List.of(), files());
+    }
+
+    @Test
+    void anUploadThatFailsLeavesNothing() throws IOException {
+        ObjectStore store = store();
+        fails(Kind.FULL, () -> store.put("x", new Content(5, () -> {
+            throw new IOException("No space left on device");
+        })));
+        fails(Kind.UNAVAILABLE, () -> store.put("x", new Content(5, Content.of(bytes(4)).source())));
+        assertEquals(List.of(folder.resolve(FolderStore.MARKER)), files());
+    }
+
+    @Test
+    void aNameCannotLeadOutOfTheFolder() {
+        assertThrows(IllegalArgumentException.class, () -> store().put("a/../../x", Content.of(bytes(1))));
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+}
