@@ -36,6 +36,8 @@ final class Follower implements Role {
     private long agreed;
     private boolean resendAsked;
     private long proofAskedAt;
+    /** All that one turn of the loop takes needs only one question. */
+    private long acksAskedAt;
     private long commitSeen = -1;
     private long commitSeenAt;
     private long remindedAt;
@@ -127,7 +129,8 @@ final class Follower implements Role {
     /** The others may have acked the newest entries as a block, which means nothing to a replica that missed it. */
     private void askAcks() {
         if (log.lastTerm() == replica.term() && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
-                && log.lastIndex() > log.committedIndex()) {
+                && log.lastIndex() > log.committedIndex() && acksAskedAt != host.now()) {
+            acksAskedAt = host.now();
             replica.broadcast(new Message.Probe(replica.shard, 0));
         }
     }

@@ -19,7 +19,7 @@ public final class Block {
     /** With the most statements under one signature, this keeps every entry's path within {@link Seal#MAX_DEPTH}. */
     public static final int MAX_ENTRIES = 1 << 10;
 
-    private static final int ENTRY_WEIGHT = 96;
+    static final int ENTRY_WEIGHT = 96;
     static final int EVENT_WEIGHT = 96;
 
     // The words of an entry's row.
@@ -43,7 +43,8 @@ public final class Block {
     private final long[] hashes;
     /** Two words for each event, entry after entry. */
     private final long[] eventKeys;
-    private final Hash root;
+    /** Made when first asked for, which for a {@link Run} is never. */
+    private @Nullable Hash root;
 
     Block(Hash cluster, byte[] bytes, long[] rows, long[] hashes, long[] eventKeys) {
         this.cluster = cluster;
@@ -51,7 +52,6 @@ public final class Block {
         this.rows = rows;
         this.hashes = hashes;
         this.eventKeys = eventKeys;
-        root = new MerkleTree(hashes).root();
     }
 
     /** Of batches that this node has made, and so hashed already. Others read it only if all are of format 2. */
@@ -122,7 +122,12 @@ public final class Block {
 
     /** The statement that the leader seals, and the name by which members ack the block. */
     public Hash root() {
-        return root;
+        Hash known = root;
+        if (known == null) {
+            known = new MerkleTree(hashes).root();
+            root = known;
+        }
+        return known;
     }
 
     /** The entries' hashes, four words each. The caller must not change them. */
@@ -216,11 +221,11 @@ public final class Block {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Block block && root.equals(block.root);
+        return other instanceof Block block && root().equals(block.root());
     }
 
     @Override
     public int hashCode() {
-        return root.hashCode();
+        return root().hashCode();
     }
 }

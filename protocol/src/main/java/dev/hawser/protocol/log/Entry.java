@@ -51,12 +51,12 @@ public final class Entry {
     }
 
     public void write(WireWriter out) {
-        body.write(writeLink(header, out));
+        body.write(writeLink(shard(), term(), index(), header.previous(), out));
     }
 
     /** Writes what comes before the body. */
-    static WireWriter writeLink(Header header, WireWriter out) {
-        return header.previous().write(Shards.write(header.shard(), out).number(header.term()).number(header.index()));
+    static WireWriter writeLink(int shard, long term, long index, Hash previous, WireWriter out) {
+        return previous.write(Shards.write(shard, out).number(term).number(index));
     }
 
     /** Passes over what {@link #writeLink} wrote. */

@@ -7,14 +7,16 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * History in bulk: a {@link SealedBatch} of format 2 events as flat bytes. The chain extends the seal on its last
  * entry to the others, so their own seals are neither sent nor kept.
  *
- * <p>It is encoded as headers, the seal, and then bodies. The chain and the seal can be checked without any body, and
- * each body against its header alone, so the bodies may be kept elsewhere.
+ * <p>It is encoded as headers, the seal, and then bodies. A header is the hash of the entry before and the length of
+ * the body, so one body can be found and checked without the others, wherever it is kept.
  */
 public final class Run implements Stretch {
     /**
@@ -28,89 +30,113 @@ public final class Run implements Stretch {
     /** The most that {@link Entry#writeLink} takes. */
     private static final int LINK_BYTES = 23 + Hash.BYTES;
 
-    /** Gathers stored entries, of which it decodes nothing. */
+    /** Gathers a chain of stored entries, which the caller has checked. It neither decodes nor hashes them. */
     public static final class Builder {
         private final WireWriter encodings;
         private final BatchLayout layout = new BatchLayout();
+        private final int[] bounds = new int[2 * MAX_ENTRIES];
         private int count;
+        private int weight = SealedBatch.OVERHEAD_WEIGHT;
 
         public Builder(int expectedBytes) {
             encodings = new WireWriter(expectedBytes);
         }
 
         /** Adds the entry that these bytes begin with, and returns its length, or 0 if no run holds such an entry. */
-        public int add(byte[] bytes, int from, int most) {
-            WireReader in = Entry.skipLink(new WireReader(ByteBuffer.wrap(bytes, from, most)));
+        public int add(ByteBuffer stored) {
+            WireReader in = Entry.skipLink(new WireReader(stored));
+            int bodyAt = in.position();
             if (in.u8() != BatchFormat.V2.kind) {
                 return 0;
             }
             in.number(); // the first version
             in.number(); // the time
             layout.read(BatchFormat.V2, in);
-            int length = in.position() - from;
+            int length = in.position();
             if (length + layout.events() * Block.EVENT_WEIGHT > MAX_ENTRY_WEIGHT) {
                 return 0;
             }
-            encodings.raw(bytes, from, length);
-            count++;
+            bounds[2 * count] = encodings.size() + bodyAt;
+            bounds[2 * count++ + 1] = encodings.raw(new WireReader(stored.rewind()), length).size();
+            weight += length + Block.ENTRY_WEIGHT + layout.events() * Block.EVENT_WEIGHT;
             return length;
         }
 
-        /** Hashes the entries. Throws {@link dev.hawser.wire.MalformedException} unless they are one chain. */
-        public Run build(Hash cluster, Seal seal) {
-            return new Run(scan(cluster, encodings, count), seal);
+        public int size() {
+            return count;
+        }
+
+        public Run build(Hash cluster, Position end, Seal seal) {
+            return new Run(cluster, encodings.array(), Arrays.copyOf(bounds, 2 * count), weight, end, seal);
         }
     }
 
-    private final Block entries;
+    private final Hash cluster;
+    /** The entries as {@link Entry#read} reads them, which is how they are stored. */
+    private final byte[] bytes;
+    /** Where each entry's body starts, and where it ends. */
+    private final int[] bounds;
+    private final int weight;
+    private final Position end;
     private final Seal seal;
+    /** A sender has no use for it. */
+    private @Nullable Block entries;
 
-    private Run(Block entries, Seal seal) {
-        this.entries = entries;
+    private Run(Hash cluster, byte[] bytes, int[] bounds, int weight, Position end, Seal seal) {
+        this.cluster = cluster;
+        this.bytes = bytes;
+        this.bounds = bounds;
+        this.weight = weight;
+        this.end = end;
         this.seal = seal;
-        for (int entry = 1; entry < entries.size(); entry++) {
-            WireReader.require(entries.previous(entry).equals(entries.hash(entry - 1))
-                    && entries.index(entry) == entries.index(0) + entry && entries.term(entry) == entries.term(0)
-                    && entries.shard(entry) == entries.shard(0), "a run is one chain of one term");
-        }
     }
 
     /** Of batches of format 2 that form a chain. */
     public static Run of(Hash cluster, SealedBatch batch) {
-        return new Run(Block.of(cluster, batch.entries()), batch.seal());
+        Block entries = Block.of(cluster, batch.entries());
+        int[] bounds = new int[2 * entries.size()];
+        for (int entry = 0; entry < entries.size(); entry++) {
+            bounds[2 * entry] = Entry.skipLink(reader(entries.bytes(), entries.start(entry))).position();
+            bounds[2 * entry + 1] = entries.end(entry);
+        }
+        return checked(cluster, entries, bounds, batch.seal());
     }
 
-    private static Block scan(Hash cluster, WireWriter encodings, int count) {
-        return new BlockScanner(cluster, encodings.array(), encodings.size(), count).scan();
+    private static Run checked(Hash cluster, Block entries, int[] bounds, Seal seal) {
+        int last = entries.size() - 1;
+        for (int entry = 0; entry < last; entry++) {
+            WireReader.require(entries.end(entry) == bounds[2 * entry + 1], "a body is not of its header's length");
+            WireReader.require(entries.hash(entry).equals(entries.previous(entry + 1)), "a body breaks the chain");
+        }
+        Run run = new Run(cluster, entries.bytes(), bounds, entries.weight() + SealedBatch.OVERHEAD_WEIGHT,
+                new Position(entries.term(last), entries.index(last), entries.hash(last)), seal);
+        run.entries = entries;
+        return run;
     }
 
     public void write(WireWriter out) {
-        Entry.writeLink(entries.header(0), out).number(size());
-        for (int entry = 0; entry < size(); entry++) {
-            Header header = entries.header(entry);
-            header.bodyDigest().write(header.ownerTag().write(out)).number(entries.end(entry) - bodyAt(entry));
+        Shards.write(shard(), out).number(end.term()).number(firstIndex()).number(size());
+        for (int at = 0; at < bounds.length; at += 2) {
+            out.raw(bytes, bounds[at] - Hash.BYTES, Hash.BYTES).number(bounds[at + 1] - bounds[at]);
         }
         seal.write(out);
-        for (int entry = 0; entry < size(); entry++) {
-            int bodyAt = bodyAt(entry);
-            out.raw(entries.bytes(), bodyAt, entries.end(entry) - bodyAt);
+        for (int at = 0; at < bounds.length; at += 2) {
+            out.raw(bytes, bounds[at], bounds[at + 1] - bounds[at]);
         }
     }
 
-    /** Hashes every body, and refuses one that is not what its header says. The seal is for the caller to check. */
+    /** Hashes every entry, and refuses them unless they form one chain. The seal is for the caller to check. */
     public static Run read(Hash cluster, WireReader in) {
         int shard = Shards.read(in);
         long term = in.number();
         long firstIndex = in.number();
-        Hash previous = Hash.read(in);
         int count = in.smallNumber();
         WireReader.require(count >= 2 && count <= MAX_ENTRIES, "bad number of entries in a run");
-        Header[] headers = new Header[count];
+        Hash[] previous = new Hash[count];
         int[] lengths = new int[count];
         int bodyBytes = 0;
         for (int entry = 0; entry < count; entry++) {
-            headers[entry] = new Header(shard, term, firstIndex + entry, previous, Hash.read(in), Hash.read(in));
-            previous = headers[entry].hash(cluster);
+            previous[entry] = Hash.read(in);
             lengths[entry] = in.smallNumber();
             WireReader.require(lengths[entry] <= MAX_ENTRY_WEIGHT, "an entry is too large for a run");
             bodyBytes += lengths[entry];
@@ -118,27 +144,24 @@ public final class Run implements Stretch {
         Seal seal = Seal.read(in);
         in.need(bodyBytes);
         WireWriter encodings = new WireWriter(bodyBytes + count * LINK_BYTES);
-        int[] ends = new int[count];
+        int[] bounds = new int[2 * count];
         for (int entry = 0; entry < count; entry++) {
-            ends[entry] = Entry.writeLink(headers[entry], encodings).raw(in, lengths[entry]).size();
+            bounds[2 * entry] = Entry.writeLink(shard, term, firstIndex + entry, previous[entry], encodings).size();
+            bounds[2 * entry + 1] = encodings.raw(in, lengths[entry]).size();
         }
-        Block entries = scan(cluster, encodings, count);
-        for (int entry = 0; entry < count; entry++) {
-            WireReader.require(entries.end(entry) == ends[entry] && entries.header(entry).equals(headers[entry]),
-                    "a body does not match its header");
-        }
-        return new Run(entries, seal);
+        return checked(cluster, new BlockScanner(cluster, encodings.array(), encodings.size(), count).scan(), bounds,
+                seal);
     }
 
-    private int bodyAt(int entry) {
-        return Entry.skipLink(reader(entries.start(entry))).position();
+    private static WireReader reader(byte[] bytes, int at) {
+        return new WireReader(ByteBuffer.wrap(bytes).position(at));
     }
 
-    private WireReader reader(int at) {
-        return new WireReader(ByteBuffer.wrap(entries.bytes()).position(at));
-    }
-
+    /** With what hashing them finds. Their root means nothing. */
     public Block entries() {
+        if (entries == null) {
+            entries = new BlockScanner(cluster, bytes, bounds[bounds.length - 1], size()).scan();
+        }
         return entries;
     }
 
@@ -147,41 +170,42 @@ public final class Run implements Stretch {
     }
 
     public int size() {
-        return entries.size();
+        return bounds.length / 2;
     }
 
     public int shard() {
-        return entries.shard(0);
+        return Shards.read(reader(bytes, 0));
     }
 
     @Override
     public long firstIndex() {
-        return entries.index(0);
+        return end.index() - size() + 1;
     }
 
     @Override
     public Position end() {
-        return new Position(entries.term(0), entries.index(size() - 1), entries.hash(size() - 1));
+        return end;
     }
 
     public SignedHead signedHead() {
-        return new SignedHead(entries.header(size() - 1), seal);
+        return new SignedHead(entries().header(size() - 1), seal);
     }
 
     @Override
     public int weight() {
-        return entries.weight() + SealedBatch.OVERHEAD_WEIGHT;
+        return weight;
     }
 
     @Override
     public long timeMillis() {
-        WireReader in = reader(bodyAt(size() - 1) + 1);
+        WireReader in = reader(bytes, bounds[bounds.length - 2] + 1);
         in.number(); // the first version
         return in.number();
     }
 
-    /** Decodes the entries, and hashes them again. */
+    /** Decodes the entries. */
     public SealedBatch batch() {
-        return new SealedBatch(IntStream.range(0, size()).mapToObj(entries::entry).toList(), seal);
+        WireReader in = reader(bytes, 0);
+        return new SealedBatch(Stream.generate(() -> Entry.read(cluster, in)).limit(size()).toList(), seal);
     }
 }

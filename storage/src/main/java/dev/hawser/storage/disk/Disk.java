@@ -78,6 +78,9 @@ public interface Disk extends Closeable {
     /** The same, into the start of an array, which it returns. */
     byte[] readPart(String name, long offset, byte[] into, int length) throws IOException;
 
+    /** Says that {@link #readPart} will soon be asked for these bytes. It does not wait, and cannot fail. */
+    default void prefetch(String name, long offset, int length) {}
+
     Mapping map(String name) throws IOException;
 
     /** Creates the file if it is missing. */

@@ -113,6 +113,11 @@ public final class FileDisk implements Disk {
         return parts.read(name, offset, into, length);
     }
 
+    @Override
+    public void prefetch(String name, long offset, int length) {
+        parts.prefetch(name, offset, length);
+    }
+
     private FileChannel channel(String name, Access access, OpenOption... options) throws IOException {
         Set<OpenOption> all = new HashSet<>(List.of(options));
         if (access == Access.DIRECT && hasDirectIo) {

@@ -1,5 +1,6 @@
 package dev.hawser.storage.disk;
 
+import dev.hawser.wire.Scratch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -25,6 +26,10 @@ final class PartReader {
     private static final int WINDOW_BYTES = 128 << 10;
     private static final int WINDOWS_AHEAD = 4;
     private static final int REMEMBERED_WINDOWS = 2048;
+    private static final int VECTOR_BYTES = 2 * Long.BYTES;
+    private static final int SHORT_BYTES = 32 << 10;
+    private static final Scratch<MemorySegment> SHORT_READS = new Scratch<>(
+            () -> allocate(Arena.ofAuto(), SHORT_BYTES));
 
     private static final class OpenFile {
         final int descriptor;
@@ -62,8 +67,9 @@ final class PartReader {
             file = open(name);
         }
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment bytes = arena.allocate(length);
-            MemorySegment vector = arena.allocate(ValueLayout.JAVA_LONG, 2);
+            MemorySegment room = length <= SHORT_BYTES ? SHORT_READS.get() : allocate(arena, length);
+            MemorySegment vector = room.asSlice(0, VECTOR_BYTES);
+            MemorySegment bytes = room.asSlice(VECTOR_BYTES, length);
             long done = Math.max(0, Libc.read(file.descriptor, bytes, offset, Libc.NO_WAIT, vector));
             if (done < length) {
                 readAhead(name, file, offset + done, done > 0);
@@ -74,11 +80,17 @@ final class PartReader {
                     throw new Disk.UnreadableException("cannot read " + folder.resolve(name));
                 }
             }
+            // The buffer is used again, so beyond the file's end it holds another read's bytes.
+            bytes.asSlice(done).fill((byte) 0);
             MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, 0, into, 0, length);
             return into;
         } finally {
             file.release();
         }
+    }
+
+    private static MemorySegment allocate(Arena arena, int length) {
+        return arena.allocate((long) VECTOR_BYTES + length, Long.BYTES);
     }
 
     private void readAhead(String name, OpenFile file, long offset, boolean followsCachedBytes) {
@@ -90,6 +102,15 @@ final class PartReader {
         // A request for each, so that this read waits only for the first.
         for (int i = 0; i < windows; i++) {
             Libc.advise(file.descriptor, (window + i) * WINDOW_BYTES, WINDOW_BYTES, Libc.ADVICE_WILL_NEED);
+        }
+    }
+
+    /** Asks for the part alone: most of a window is other leaders' entries. See journal/copying-in-runs.md. */
+    void prefetch(String name, long offset, int length) {
+        OpenFile file = files.get(name);
+        if (file != null && file.retain()) {
+            Libc.advise(file.descriptor, offset, length, Libc.ADVICE_WILL_NEED);
+            file.release();
         }
     }
 

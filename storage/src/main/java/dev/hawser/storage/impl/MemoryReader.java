@@ -41,7 +41,7 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
     public EntryView view(int shard, long number) {
         Location location = locate(shard, number);
         require(location.length() <= LONGEST_ENTRY_BYTES);
-        byte[] bytes = StoreReader.bufferFor(location);
+        byte[] bytes = StoreReader.bufferFor(location.length());
         require(log.partInMemory(location.address(), location.offset(), bytes, location.length()));
         return found(StoreReader.checkedView(catalog.cluster, location, bytes));
     }

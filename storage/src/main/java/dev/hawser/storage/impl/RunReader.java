@@ -3,20 +3,23 @@ package dev.hawser.storage.impl;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.LogReader;
-import dev.hawser.wire.MalformedException;
+import dev.hawser.storage.log.LogRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers stored entries into a {@link Run}, checked against the index as any read is. It gives up at the first doubt,
- * and leaves finding the damage to a read of single runs. Safe from any thread.
+ * Gathers stored entries into a {@link Run}. It checks their records' checksums, and leaves the hashes to the receiver.
+ * It gives up at the first doubt, since a read of single runs will name the damage. Safe from any thread.
  */
 final class RunReader {
     private final Catalog catalog;
@@ -35,11 +38,7 @@ final class RunReader {
     @Nullable
     Run read(int shard, long from) {
         List<Location> locations = locate(shard, from);
-        try {
-            return locations.size() < 2 ? null : gather(locations);
-        } catch (MalformedException damaged) {
-            return null;
-        }
+        return locations.size() < 2 ? null : gather(shard, locations);
     }
 
     /** A log is cut only where a seal is, so entries are joined only once they are committed. */
@@ -55,56 +54,57 @@ final class RunReader {
         List<Location> locations = new ArrayList<>();
         for (long index = from; index <= end; index++) {
             Location location = reader.locateRun(shard, index);
-            if (location == null || !(joins || index == from || location.address() == locations.getFirst().address())) {
+            if (location == null || isTooLarge(location)
+                    || !(joins || index == from || location.address() == locations.getFirst().address())) {
                 break;
             }
             locations.add(location);
-            if (location.length() > 2 * Run.MAX_ENTRY_WEIGHT) {
-                break;
-            }
         }
         return locations;
     }
 
-    private @Nullable Run gather(List<Location> locations) {
-        Run.Builder run = new Run.Builder(locations.stream().mapToInt(Location::length).sum());
-        int count = 0;
-        int lastLength = 0;
-        for (boolean goesOn = true; goesOn && count < locations.size();) {
-            Location part = sameRecord(locations, count);
-            byte[] bytes = StoreReader.bufferFor(part);
-            if (!log.part(part.address(), part.offset(), bytes, part.length())) {
-                return null;
-            }
-            while (goesOn && count < locations.size() && locations.get(count).address() == part.address()) {
-                Location location = locations.get(count);
-                int length = run.add(bytes, location.offset() - part.offset(), location.length());
-                goesOn = length > 0;
-                if (goesOn) {
-                    lastLength = length;
-                    count++;
-                }
-            }
-            // Damage must not pass for an entry that no run holds, or this run would end where others have no seal.
-            if (!goesOn
-                    && (count < 2 || StoreReader.checkedView(catalog.cluster, locations.get(count), bytes) == null)) {
-                return null;
-            }
-        }
-        Location last = locations.get(count - 1);
-        Seal seal = reader.batches.sealOn(last, lastLength);
-        Run built = seal == null ? null : run.build(catalog.cluster, seal);
-        return built != null && built.end().equals(last.position()) ? built : null;
+    /** A location's length may include a seal. */
+    private static boolean isTooLarge(Location location) {
+        return location.length() > 2 * Run.MAX_ENTRY_WEIGHT;
     }
 
-    /** The entries from one on that lie in the same record, as one part of it. */
-    private static Location sameRecord(List<Location> locations, int from) {
-        Location first = locations.get(from);
-        Location last = first;
-        for (int at = from + 1; at < locations.size() && locations.get(at).address() == first.address(); at++) {
-            last = locations.get(at);
+    private @Nullable Run gather(int shard, List<Location> wanted) {
+        List<Location> recordEnds = IntStream.range(0, wanted.size())
+                .filter(at -> at + 1 == wanted.size() || wanted.get(at + 1).address() != wanted.get(at).address())
+                .mapToObj(wanted::get).toList();
+        recordEnds.forEach(last -> log.prefetch(last.address(), last.offset() + last.length()));
+        Run.Builder run = new Run.Builder(wanted.stream().mapToInt(Location::length).sum());
+        Iterator<Location> records = recordEnds.iterator();
+        LogRecord record = null;
+        int lastLength = 0;
+        for (Location location : wanted) {
+            if (record == null || record.address() != location.address()) {
+                record = read(shard, records.next());
+            }
+            if (record == null) {
+                return null;
+            }
+            int length = run.add(record.bytes().slice(location.offset(), record.length() - location.offset()));
+            if (length == 0) {
+                break;
+            }
+            lastLength = length;
         }
-        return new Location(first.position(), first.owner(), first.address(), first.offset(),
-                last.offset() + last.length() - first.offset());
+        return run.size() < 2 ? null : seal(shard, run, wanted.get(run.size() - 1), lastLength, record);
+    }
+
+    /** {@code record} is the one read last, which is the next if its entry ended the run. */
+    private @Nullable Run seal(int shard, Run.Builder run, Location last, int length, @Nullable LogRecord record) {
+        LogRecord sealed = record != null && record.address() == last.address() ? record : read(shard, last);
+        Seal seal = sealed != null && BatchCodec.lastIndex(sealed) == last.position().index()
+                ? reader.batches.sealOf(sealed, last.offset() + length)
+                : null;
+        return seal == null ? null : run.build(catalog.cluster, last.position(), seal);
+    }
+
+    private @Nullable LogRecord read(int shard, Location last) {
+        int length = last.offset() + last.length();
+        LogRecord record = log.record(last.address(), StoreReader.bufferFor(length), length);
+        return record != null && record.kind().holdsEntries() && record.shard() == shard ? record : null;
     }
 }

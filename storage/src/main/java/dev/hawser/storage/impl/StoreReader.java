@@ -119,19 +119,17 @@ final class StoreReader {
 
     private <T> @Nullable T readPart(int shard, long number, BiFunction<Location, byte[], @Nullable T> check) {
         return this.<T>read(shard, number, location -> {
-            byte[] bytes = bufferFor(location);
+            byte[] bytes = bufferFor(location.length());
             return log.part(location.address(), location.offset(), bytes, location.length())
                     ? check.apply(location, bytes)
                     : null;
         });
     }
 
-    /** This thread's buffer, with room for the entry. */
-    static byte[] bufferFor(Location location) {
+    /** This thread's buffer, with room for so many bytes. */
+    static byte[] bufferFor(int length) {
         byte[] bytes = ENTRY.get();
-        return bytes.length >= location.length()
-                ? bytes
-                : ENTRY.replace(new byte[location.length() + location.length() / 4]);
+        return bytes.length >= length ? bytes : ENTRY.replace(new byte[length + length / 4]);
     }
 
     static @Nullable EntryView checkedView(Hash cluster, Location location, byte[] bytes) {

@@ -190,4 +190,12 @@ public final class LogFiles {
         boolean inFile = offset >= 0 && offset + skip + length <= segment.fileBytes();
         return inFile ? disk.readPart(segment.name(), offset + skip, arrays.apply(length), length) : null;
     }
+
+    /** Only a hint. A compacted segment gets none, since finding a record there is itself a read. */
+    void prefetch(long address, int length) {
+        Segment segment = segmentAt(address);
+        if (segment != null && !segment.isCompacted()) {
+            disk.prefetch(segment.name(), offset(segment, address), length);
+        }
+    }
 }

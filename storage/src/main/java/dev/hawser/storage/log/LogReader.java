@@ -38,6 +38,24 @@ public final class LogReader {
         return record;
     }
 
+    /**
+     * The same, with one read and no allocation if the record is the first {@code length} bytes at its address. It is
+     * valid only until {@code scratch} is next used.
+     */
+    public @Nullable LogRecord record(long address, byte[] scratch, int length) {
+        LogRecord record = part(address, 0, scratch, length)
+                ? SharedEnd.parse(address, ByteBuffer.wrap(scratch, 0, length), (_, _) -> null)
+                : null;
+        return record != null ? record : record(address);
+    }
+
+    /** Has the disk fetch a record, if it must, without waiting for that. */
+    public void prefetch(long address, int length) {
+        if (buffer == null || !buffer.holds(address)) {
+            files.prefetch(address, length);
+        }
+    }
+
     private static @Nullable LogRecord read(long address, Source source) {
         byte[] header = source.read(address, 0, LogRecord.HEADER_BYTES, byte[]::new);
         int length = header == null ? -1 : LogRecord.declaredLength(ByteBuffer.wrap(header));

@@ -63,7 +63,7 @@ final class TailBuffer {
      */
     byte @Nullable [] get(long address, int skip, int length, IntFunction<byte[]> arrays) {
         long first = address / chunkBytes;
-        if (address < start || !chunks.containsKey(first)) {
+        if (!holds(address)) {
             return null;
         }
         byte[] bytes = arrays.apply(length);
@@ -80,6 +80,10 @@ final class TailBuffer {
         // Chunks leave oldest first, so if the first is still here then none was overwritten during the copy.
         VarHandle.loadLoadFence();
         return chunks.containsKey(first) ? bytes : null;
+    }
+
+    boolean holds(long address) {
+        return address >= start && chunks.containsKey(address / chunkBytes);
     }
 
     /** Views of a range that is not durable yet. */

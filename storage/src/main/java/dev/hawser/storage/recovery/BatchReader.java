@@ -47,16 +47,9 @@ public final class BatchReader {
         return seal == null ? null : new SealedBatch(decoded.entries(), seal);
     }
 
-    /** The seal on an entry of this length. Null if it is damaged, or the entry is not the last of its run. */
-    public @Nullable Seal sealOn(Location entry, int length) {
-        LogRecord record = log.record(entry.address());
-        if (record == null || !record.kind().holdsEntries()
-                || BatchCodec.lastIndex(record) != entry.position().index()) {
-            return null;
-        }
-        return record.kind() == LogRecord.Kind.ENTRY
-                ? sealFromBlock(record)
-                : BatchCodec.readSeal(record, entry.offset() + length);
+    /** The seal on a record's last entry, which ends at this offset. Null if its block's seal is damaged. */
+    public @Nullable Seal sealOf(LogRecord record, int entriesEnd) {
+        return record.kind() == LogRecord.Kind.ENTRY ? sealFromBlock(record) : BatchCodec.readSeal(record, entriesEnd);
     }
 
     private @Nullable Seal sealFromBlock(LogRecord record) {
