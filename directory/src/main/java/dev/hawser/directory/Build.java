@@ -1,5 +1,6 @@
 package dev.hawser.directory;
 
+import dev.hawser.directory.records.Change;
 import java.util.Map;
 import java.util.Objects;
 
@@ -18,7 +19,7 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final int SECOND_LEVEL = 2;
     public static final Build CURRENT = new Build(
             Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), SECOND_LEVEL,
-            Map.of());
+            Map.of(Change.SetArchive.class, SECOND_LEVEL));
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {

@@ -19,6 +19,7 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.VerifyingKey;
@@ -166,6 +167,11 @@ public final class Directory implements Membership {
 
     public int level() {
         return stateMachine.level();
+    }
+
+    /** Null until an order has named one. */
+    public @Nullable ArchiveLocation archive() {
+        return stateMachine.archive();
     }
 
     public int shardCount() {

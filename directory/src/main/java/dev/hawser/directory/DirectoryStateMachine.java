@@ -19,6 +19,7 @@ import dev.hawser.directory.topology.RetirementLog;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
@@ -50,6 +51,7 @@ final class DirectoryStateMachine {
     /** The oldest authority that has not ended its own orders. */
     private volatile int orderFloor;
     private volatile int level = Build.FIRST_LEVEL;
+    private volatile @Nullable ArchiveLocation archive;
 
     DirectoryStateMachine(Genesis genesis, Build build) {
         this.build = build;
@@ -65,6 +67,11 @@ final class DirectoryStateMachine {
 
     int level() {
         return level;
+    }
+
+    @Nullable
+    ArchiveLocation archive() {
+        return archive;
     }
 
     /** Whether the record's evidence holds and it says something new. Any thread may ask. */
@@ -164,6 +171,7 @@ final class DirectoryStateMachine {
     private @Nullable String carryOut(SignedCommand command, int authority, Proofs proofs, long index) {
         Accounts.Edit accounted = accounts.new Edit();
         TopologyEdit placed = new TopologyEdit(topology, index);
+        ArchiveLocation archiveAfter = archive;
         try {
             for (Change change : command.changes()) {
                 switch (change) {
@@ -183,6 +191,7 @@ final class DirectoryStateMachine {
                             () -> "an authority cannot end its orders before it has a successor");
                     case Change.Place c -> placed.place(c);
                     case Change.RaiseLevel c -> raise(c, command, proofs);
+                    case Change.SetArchive c -> archiveAfter = c.location();
                     case Change.Remark _ -> {
                         // The order's outcome is its whole effect.
                     }
@@ -192,6 +201,7 @@ final class DirectoryStateMachine {
             return refusal.getMessage();
         }
         accounted.commit();
+        archive = archiveAfter;
         grants.add(index, command.changes());
         if (command.changes().contains(new Change.EndOrders())) {
             orderFloor = authority + 1;

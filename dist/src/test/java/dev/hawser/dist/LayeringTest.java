@@ -41,16 +41,18 @@ class LayeringTest {
             Map.entry("peer", "wire api pools protocol"),
             Map.entry("consensus", "wire api protocol peer"),
             Map.entry("storage", "files wire api protocol"),
+            Map.entry("archive", "wire api protocol"),
+            Map.entry("stores", "files protocol archive"),
             Map.entry("directory", "wire api protocol peer"),
-            Map.entry("engine", "wire api pools protocol peer consensus storage directory"),
+            Map.entry("engine", "wire api pools protocol peer consensus storage archive directory"),
             Map.entry("proof", "wire api protocol peer storage directory"),
             Map.entry("transport", "wire api pools"),
             Map.entry("client", "files wire api protocol transport"),
             Map.entry("admin", "files wire api protocol peer directory proof transport client"),
             Map.entry("node",
-                    "files wire api pools protocol peer storage directory engine proof transport client admin"),
+                    "files wire api pools protocol peer storage archive stores directory engine proof transport client admin"),
             Map.entry("cli",
-                    "files wire api protocol peer storage directory engine proof transport client admin node"));
+                    "files wire api protocol peer storage archive stores directory engine proof transport client admin node"));
 
     /** The packages of a module from the lowest up, with "" for its top package. None may use a later one. */
     private static final Map<String, List<String>> LAYERS = Map.of(
@@ -59,7 +61,7 @@ class LayeringTest {
             "engine", List.of("loop", "flow", "liveness", "replicas", "requests", "directory", ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
-            "dev.hawser.engine.."};
+            "dev.hawser.engine..", "dev.hawser.archive.."};
 
     private static final Set<String> AMBIENT_CALLS = Set.of("System.nanoTime", "System.currentTimeMillis",
             "System.getenv", "System.identityHashCode", "Math.random", "UUID.randomUUID", "RandomGenerator.getDefault",

@@ -211,9 +211,9 @@ public final class Engine {
         return reply;
     }
 
-    /** Has the order that the cluster was founded with appended, once this node leads the directory. */
-    public void holdFirstOrder(byte[] order) {
-        loop.post(() -> directoryWriter.holdFirstOrder(order));
+    /** Has the orders that the cluster was founded with appended, once this node leads the directory. */
+    public void holdFirstOrders(List<byte[]> orders) {
+        loop.post(() -> directoryWriter.holdFirstOrders(orders));
     }
 
     /** Applies an operator's statement about this boot. The result's body is how many replicas it changed, in text. */

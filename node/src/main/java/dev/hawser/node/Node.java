@@ -113,6 +113,7 @@ public final class Node implements NodeContext, AutoCloseable {
                     this::died);
             buffers = new ConnectionBuffers(Pools.forMemory(config.memoryBytes()), parts.refusals());
             wiring = new Wiring(parts, directory, openStore(parts));
+            onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
             operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);

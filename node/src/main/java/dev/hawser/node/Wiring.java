@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
@@ -9,6 +10,7 @@ import dev.hawser.engine.liveness.HeartbeatFormat;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.node.archive.ArchiveAccess;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.peers.LinkHost;
 import dev.hawser.node.peers.LinkSettings;
@@ -20,6 +22,7 @@ import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
 import dev.hawser.storage.Store;
 import dev.hawser.transport.Refusal;
+import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -30,6 +33,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Joins one engine to its threads, links and keys: each side sees the other through this. */
 final class Wiring implements Platform, LinkHost {
@@ -40,6 +44,7 @@ final class Wiring implements Platform, LinkHost {
     final PeerLinks links;
     final Engine engine;
     final KeyRotation keyRotation;
+    final ArchiveAccess archive;
 
     private final Node.Parts parts;
     private final Directory directory;
@@ -55,7 +60,9 @@ final class Wiring implements Platform, LinkHost {
         NodeThreads threads = parts.threads();
         long failureMillis = config.failureTimeout().toMillis();
         Settings settings = Settings.of(config.node(), failureMillis, config.repairGrace().toMillis(),
-                config.memoryBytes(), config.cores()).withLeaderRate(config.leaderRate());
+                config.memoryBytes(), config.cores()).withLeaderRate(config.leaderRate())
+                .withLocalRetention(config.localRetentionBytes());
+        archive = new ArchiveAccess(directory, config.bundle().archiveCredentials());
         links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),
@@ -76,7 +83,8 @@ final class Wiring implements Platform, LinkHost {
     void start() throws IOException {
         Path firstOrder = parts.config().bundle().firstOrder();
         if (directory.level() == Build.FIRST_LEVEL && Files.exists(firstOrder)) {
-            engine.holdFirstOrder(Files.readAllBytes(firstOrder));
+            engine.holdFirstOrders(
+                    WireReader.whole(Files.readAllBytes(firstOrder), in -> in.list(Byte.MAX_VALUE, WireReader::bytes)));
         }
         keyRotation.directoryChanged();
         links.connect(directory.peersOf(parts.config().node()));
@@ -160,6 +168,21 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void offload(Payer payer, Runnable task) {
         parts.threads().bulk(payer).execute(task);
+    }
+
+    @Override
+    public @Nullable ObjectStore archive() {
+        return archive.store();
+    }
+
+    @Override
+    public void offloadArchive(Runnable task) {
+        parts.threads().archiveWork().execute(task);
+    }
+
+    @Override
+    public boolean offloadArchive(Payer payer, Runnable task) {
+        return parts.threads().offerArchiveRead(payer, task);
     }
 
     @Override

@@ -21,6 +21,11 @@ public final class RoundRobin<T> {
         queues.computeIfAbsent(payer, absent -> new ArrayDeque<>()).addFirst(item);
     }
 
+    public int size(Payer payer) {
+        Deque<T> queue = queues.get(payer);
+        return queue == null ? 0 : queue.size();
+    }
+
     /** The first item of the next payer that is {@code ready}, or null if there is none. */
     public @Nullable T poll(Predicate<Payer> ready) {
         for (Map.Entry<Payer, Deque<T>> next : queues.entrySet()) {

@@ -13,6 +13,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.faults.Clients;
@@ -103,6 +104,7 @@ public final class Samples {
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.Remark("remark"), new Change.EndOrders(),
+                new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),
                 new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));
     }

@@ -4,6 +4,7 @@ import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.store.StoreException.Kind;
+import dev.hawser.files.OwnerOnly;
 import dev.hawser.files.Syncs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,23 +40,26 @@ public final class FolderStore implements ObjectStore {
     private static final int COPY_BYTES = 1 << 18;
 
     private final Path root;
+    private final Path objects;
 
-    /** It touches nothing until it is used. */
-    public FolderStore(Path root) {
+    /** Keeps its objects in a folder under the root. It touches nothing until it is used. */
+    public FolderStore(Path root, String under) {
         this.root = root.toAbsolutePath().normalize();
+        objects = this.root.resolve(under);
     }
 
     /** Makes the folder an archive. Only an operator's command may: a node cannot tell whether it is mounted. */
-    public static FolderStore create(Path root) {
-        FolderStore store = new FolderStore(root);
+    public static void mark(Path root) {
+        FolderStore store = new FolderStore(root, "");
         try {
-            Files.createDirectories(store.root);
+            if (!Files.isDirectory(store.root)) {
+                OwnerOnly.createFolders(store.root);
+            }
             store.write(store.root.resolve(MARKER), Content.of(MARKER_TEXT));
             Syncs.syncParents(store.root);
         } catch (IOException e) {
             throw store.failure("make", e);
         }
-        return store;
     }
 
     @Override
@@ -149,7 +153,7 @@ public final class FolderStore implements ObjectStore {
             for (Path child : children) {
                 String name = folder + child.getFileName();
                 boolean passed = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
-                if (!passed && !name.startsWith(HIDDEN, folder.length()) && !name.equals(MARKER)) {
+                if (!passed && !name.startsWith(HIDDEN, folder.length())) {
                     BasicFileAttributes file = Files.readAttributes(child, BasicFileAttributes.class);
                     if (file.isDirectory()) {
                         collect(name + "/", after, items);
@@ -162,8 +166,8 @@ public final class FolderStore implements ObjectStore {
     }
 
     private Path path(String name) {
-        Path path = root.resolve(name).normalize();
-        if (!path.startsWith(root)) {
+        Path path = objects.resolve(name).normalize();
+        if (!path.startsWith(objects)) {
             throw new IllegalArgumentException("an object's name leads out of the archive: " + name);
         }
         return path;

@@ -36,14 +36,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * setting that the SDK would otherwise seek in the environment, a profile or a metadata service is set here.
  */
 public final class S3Store implements ObjectStore {
-    /** The token is for temporary credentials. */
-    public record Keys(String id, String secret, @Nullable String token) {
-        @Override
-        public String toString() {
-            return id;
-        }
-    }
-
     private static final Duration CONNECT = Duration.ofSeconds(5);
     private static final Duration SILENCE = Duration.ofSeconds(20);
     /** A socket has no timeout on writing, so an upload as a whole must keep up this rate. */
@@ -54,17 +46,32 @@ public final class S3Store implements ObjectStore {
     private final String bucket;
     private final String prefix;
     private final URI endpoint;
-    private final S3Client client;
+    private final String region;
+    private final Supplier<S3Keys> keys;
+    private @Nullable S3Client client;
 
     /**
      * @param prefix empty, or ending in a slash
      * @param keys asked for each request, so that they can change
      */
-    public S3Store(URI endpoint, String region, String bucket, String prefix, Supplier<Keys> keys) {
+    public S3Store(URI endpoint, String region, String bucket, String prefix, Supplier<S3Keys> keys) {
         this.endpoint = endpoint;
         this.bucket = bucket;
         this.prefix = prefix;
-        client = S3Client.builder().endpointOverride(endpoint).region(Region.of(region)).forcePathStyle(true)
+        this.region = region;
+        this.keys = keys;
+    }
+
+    /** Loading the SDK takes about a second, which the first call pays. */
+    private synchronized S3Client client() {
+        if (client == null) {
+            client = connect();
+        }
+        return client;
+    }
+
+    private S3Client connect() {
+        return S3Client.builder().endpointOverride(endpoint).region(Region.of(region)).forcePathStyle(true)
                 .credentialsProvider(() -> credentials(keys.get()))
                 // The mode "auto", which the environment can choose, asks the metadata service for the region.
                 .defaultsMode(DefaultsMode.STANDARD).dualstackEnabled(false).fipsEnabled(false)
@@ -79,10 +86,10 @@ public final class S3Store implements ObjectStore {
                 .build();
     }
 
-    private static AwsCredentials credentials(Keys keys) {
-        return keys.token == null
-                ? AwsBasicCredentials.create(keys.id, keys.secret)
-                : AwsSessionCredentials.create(keys.id, keys.secret, keys.token);
+    private static AwsCredentials credentials(S3Keys keys) {
+        return keys.token() == null
+                ? AwsBasicCredentials.create(keys.id(), keys.secret())
+                : AwsSessionCredentials.create(keys.id(), keys.secret(), keys.token());
     }
 
     /** One PUT: a multipart upload can fail inside a 200, and leaves parts that only a right to delete can clear. */
@@ -90,7 +97,7 @@ public final class S3Store implements ObjectStore {
     public void put(String name, Content content) {
         Duration limit = SILENCE.plusSeconds(content.size() / LEAST_BYTES_PER_SECOND);
         try {
-            client.putObject(
+            client().putObject(
                     put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*")
                             .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
                     RequestBody.fromContentProvider(() -> stream(content), content.size(), "application/octet-stream"));
@@ -130,7 +137,7 @@ public final class S3Store implements ObjectStore {
 
     private InputStream range(String name, long first, String last) {
         try {
-            return new Body(client.getObject(get -> get.bucket(bucket).key(prefix + name)
+            return new Body(client().getObject(get -> get.bucket(bucket).key(prefix + name)
                     .range(first == 0 && last.isEmpty() ? null : "bytes=" + first + "-" + last)));
         } catch (SdkException | UncheckedIOException e) {
             if (e instanceof S3Exception refusal && refusal.statusCode() == 416) {
@@ -199,7 +206,7 @@ public final class S3Store implements ObjectStore {
     }
 
     private ListObjectsV2Response page(String folder, String after, @Nullable String token) {
-        return client.listObjectsV2(list -> list.bucket(bucket).prefix(prefix + folder)
+        return client().listObjectsV2(list -> list.bucket(bucket).prefix(prefix + folder)
                 .startAfter(after.isEmpty() ? null : prefix + after).continuationToken(token));
     }
 
@@ -227,8 +234,10 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
-    public void close() {
-        client.close();
+    public synchronized void close() {
+        if (client != null) {
+            client.close();
+        }
     }
 
     @Override

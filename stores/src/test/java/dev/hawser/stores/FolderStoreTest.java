@@ -21,12 +21,13 @@ class FolderStoreTest extends StoreContract {
 
     @Override
     protected ObjectStore store() {
-        return FolderStore.create(folder);
+        FolderStore.mark(folder);
+        return new FolderStore(folder, "cluster");
     }
 
     @Test
     void theFolderUnderALostMountIsNeitherEmptyNorWrittenTo() throws IOException {
-        ObjectStore store = new FolderStore(folder);
+        ObjectStore store = new FolderStore(folder, "cluster");
         assertTrue(fails(Kind.UNAVAILABLE, () -> store.list("", "")).getMessage().contains("not mounted"));
         fails(Kind.UNAVAILABLE, () -> store.get("a/x", 0, 1));
         fails(Kind.UNAVAILABLE, () -> store.put("a/x", Content.of(bytes(1))));
@@ -49,8 +50,8 @@ class FolderStoreTest extends StoreContract {
     }
 
     private List<Path> files() throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.toList();
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(Files::isRegularFile).toList();
         }
     }
 }

@@ -46,7 +46,7 @@ class S3RepliesTest {
         });
         server.start();
         store = new S3Store(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "us-east-1", "bucket",
-                "p/", () -> new S3Store.Keys("id", "secret", null));
+                "p/", () -> new S3Keys("id", "secret", null));
     }
 
     @AfterEach

@@ -34,7 +34,7 @@ class S3StoreTest extends StoreContract {
 
     private static ObjectStore store(String bucket, String secret) {
         return new S3Store(server.endpoint(), "us-east-1", bucket, UUID.randomUUID() + "/a b+ü/",
-                () -> new S3Store.Keys(S3Server.KEY_ID, secret, null));
+                () -> new S3Keys(S3Server.KEY_ID, secret, null));
     }
 
     @Test

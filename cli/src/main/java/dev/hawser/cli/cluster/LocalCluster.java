@@ -10,6 +10,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose nodes are processes on this machine, and whose files are all in one folder. Thread-safe. The nodes
@@ -45,10 +47,16 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Generates keys and configurations. It starts nothing. */
     public static LocalCluster create(Path dir, ClusterSpec spec) throws IOException {
+        return create(dir, spec, null);
+    }
+
+    /** The archive must have been {@linkplain dev.hawser.stores.Stores#create made}. */
+    public static LocalCluster create(Path dir, ClusterSpec spec, @Nullable ArchiveLocation archive)
+            throws IOException {
         List<NodeSpec> advertised = IntStream.rangeClosed(1, spec.nodes()).mapToObj(spec::listening)
                 .map(spec.advertise()).toList();
         ClusterFounder.found(dir, advertised, spec.shards(), spec.replicas(), spec.setsPerNode(),
-                node -> spec.settingsOf(node.id()));
+                node -> spec.settingsOf(node.id()), archive);
         return new LocalCluster(new ClusterFolder(dir, spec.nodesPerProcess()));
     }
 

@@ -81,7 +81,8 @@ public final class SettingsFile {
         return OUTER_BLANKS.matcher(text.strip()).replaceAll("");
     }
 
-    private static String text(Path path, String what) throws IOException {
+    /** The file's text, without a byte-order mark. */
+    public static String text(Path path, String what) throws IOException {
         String cause;
         try {
             if (!Files.isDirectory(path) && Files.size(path) <= MAX_BYTES) {

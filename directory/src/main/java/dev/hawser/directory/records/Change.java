@@ -5,6 +5,7 @@ import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
@@ -87,6 +88,9 @@ public sealed interface Change {
         }
     }
 
+    /** Names the archive. Whoever changes it has first copied the old one there. */
+    record SetArchive(ArchiveLocation location) implements Change {}
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
@@ -106,6 +110,7 @@ public sealed interface Change {
             case Remark c -> out.u8(13).string(c.text());
             case EndOrders _ -> out.u8(14);
             case RaiseLevel c -> out.u8(15).number(c.level()).list(c.consents(), Seal::write);
+            case SetArchive c -> c.location().write(out.u8(16));
         }
     }
 
@@ -127,6 +132,7 @@ public sealed interface Change {
             case 13 -> new Remark(in.string());
             case 14 -> new EndOrders();
             case 15 -> new RaiseLevel(in.smallNumber(), in.list(Integer.MAX_VALUE, Seal::read));
+            case 16 -> new SetArchive(ArchiveLocation.read(in));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -151,6 +157,7 @@ public sealed interface Change {
                     + " on " + c.voters();
             case Remark c -> c.text();
             case RaiseLevel c -> "raise the level to " + c.level();
+            case SetArchive c -> "set the archive to " + c.location();
             case EndOrders _ -> "end this authority's orders";
         };
     }

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
@@ -55,7 +54,7 @@ public final class DirectoryWriter {
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
     /** A report stays new until its delta is applied, so without this every copy would lengthen the log. */
     private final Set<List<Integer>> takenThisSecond = new HashSet<>();
-    private byte @Nullable [] firstOrder;
+    private List<byte[]> firstOrders = List.of();
     private boolean publishing;
     private boolean onlyMovesWait = true;
     private long reportsAppendedAt;
@@ -84,20 +83,21 @@ public final class DirectoryWriter {
         }
     }
 
-    /** Keeps the order that the cluster was founded with, to append if this node leads before the directory has it. */
-    public void holdFirstOrder(byte[] order) {
-        firstOrder = order;
+    /** Keeps the orders that the cluster was founded with, to append if this node leads before the directory has them. */
+    public void holdFirstOrders(List<byte[]> orders) {
+        firstOrders = orders;
     }
 
-    private void appendFirstOrder() {
-        byte[] order = firstOrder;
+    private void appendFirstOrders() {
+        List<byte[]> orders = firstOrders;
         HostedShard shard = shards.get(Shards.DIRECTORY);
-        if (order == null || shard == null || !shard.replica.takesProposals()) {
+        if (orders.isEmpty() || shard == null || !shard.replica.takesProposals()) {
             return;
         }
-        firstOrder = null;
-        if (loop.directory.wantsReport(order)) {
-            append(List.of(order), reply -> firstOrder = reply instanceof Reply.Appended ? null : order);
+        firstOrders = List.of();
+        // They share an entry, so the directory has all or none.
+        if (loop.directory.wantsReport(orders.getFirst())) {
+            append(orders, reply -> firstOrders = reply instanceof Reply.Appended ? List.of() : orders);
         }
     }
 
@@ -237,7 +237,7 @@ public final class DirectoryWriter {
 
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
-        appendFirstOrder();
+        appendFirstOrders();
         long gather = onlyMovesWait ? settlingNanos() : loop.timeouts.retry();
         if (!reports.isEmpty() && loop.now() - reportsAppendedAt >= gather) {
             appendReports();

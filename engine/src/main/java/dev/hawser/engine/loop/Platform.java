@@ -1,10 +1,12 @@
 package dev.hawser.engine.loop;
 
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** All that a node needs from the world besides its store. The server and the simulator each supply one. */
 public interface Platform {
@@ -39,6 +41,16 @@ public interface Platform {
     default void offload(Payer payer, Runnable task) {
         offload(true, task);
     }
+
+    /** The store that the directory names now, or null if it names none. From any thread; only its calls wait. */
+    @Nullable
+    ObjectStore archive();
+
+    /** Runs the node's own work on the archive, on threads that a slow store may hold for as long as it likes. */
+    void offloadArchive(Runnable task);
+
+    /** Runs a client's read of the archive, on other such threads. Returns false if the payer has too many waiting. */
+    boolean offloadArchive(Payer payer, Runnable task);
 
     /**
      * Encodes a frame with {@link EncodedMessage#writeFrame}, off the event loop, and sends it; drops it if there is no

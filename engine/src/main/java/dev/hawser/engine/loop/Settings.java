@@ -16,9 +16,11 @@ import java.util.concurrent.TimeUnit;
  *     and acks. Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
  * @param leaderRate the 2 KB entries a second that this node can lead with time to spare; 0 asks that all members lead
  * @param cores this node's share of the machine
+ * @param localRetentionBytes about the most archived log to keep; 0 leaves it to the log's age and the disk's room
  */
 public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes,
-        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate, double cores) {
+        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate, double cores,
+        long localRetentionBytes) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
@@ -34,13 +36,13 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
             long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
             return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
-                    1200, busyRate, false, 0, cores);
+                    1200, busyRate, false, 0, cores, 0);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
         return new Settings(node, failureMillis, repairGraceMillis,
                 Math.min(queueBytes, SMALL_QUEUE_BYTES), tailBytes, lingerMicros, (long) (500 * cores) + 1, true, 0,
-                cores);
+                cores, 0);
     }
 
     /**
@@ -50,7 +52,12 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
      */
     public Settings withLeaderRate(long rate) {
         return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
-                maxLingerMicros, busyRate, syncBeforeSend, rate, cores);
+                maxLingerMicros, busyRate, syncBeforeSend, rate, cores, localRetentionBytes);
+    }
+
+    public Settings withLocalRetention(long bytes) {
+        return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
+                maxLingerMicros, busyRate, syncBeforeSend, leaderRate, cores, bytes);
     }
 
     public long heartbeatMillis() {

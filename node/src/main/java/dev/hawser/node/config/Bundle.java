@@ -114,9 +114,14 @@ public record Bundle(Path folder) {
         return folder.resolve("first-boot");
     }
 
-    /** The order that raises a new cluster to its founder's level. Only the directory's first members have it. */
+    /** The orders that raise a new cluster's level and name its archive. Only the directory's first members have them. */
     public Path firstOrder() {
         return folder.resolve("first-order");
+    }
+
+    /** The operator writes it, for an archive in S3. */
+    public Path archiveCredentials() {
+        return folder.resolve("archive-credentials");
     }
 
     /** Whether the node has learned of its removal, so that it will not start. */

@@ -14,21 +14,25 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.files.OwnerOnly;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.Der;
+import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a new cluster's files: a bundle for each node, {@code admin.profile}, {@code admin.authority} and those of {@link TrustFolder}. */
 public final class ClusterFounder {
@@ -46,6 +50,11 @@ public final class ClusterFounder {
     /** {@code settings} gives a node's own configuration lines; see {@link Bundle#create}. */
     public static Founded found(Path out, List<NodeSpec> nodes, int shards, int replicas, int setsPerNode,
             Function<NodeSpec, Map<String, String>> settings) throws IOException {
+        return found(out, nodes, shards, replicas, setsPerNode, settings, null);
+    }
+
+    public static Founded found(Path out, List<NodeSpec> nodes, int shards, int replicas, int setsPerNode,
+            Function<NodeSpec, Map<String, String>> settings, @Nullable ArchiveLocation archive) throws IOException {
         if (Files.exists(adminProfile(out)) || Files.exists(AuthorityFile.beside(adminProfile(out)))) {
             throw new IOException(out + " already holds a cluster; choose an empty folder");
         }
@@ -58,7 +67,12 @@ public final class ClusterFounder {
         OwnerOnly.createFolders(out);
         List<Bundle.FirstKeys> keys = nodes.parallelStream()
                 .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node)).toList();
-        byte[] firstOrder = firstOrder(genesis.cluster(), authority, keys);
+        List<byte[]> orders = new ArrayList<>(List.of(raiseLevel(genesis.cluster(), authority, keys)));
+        if (archive != null) {
+            orders.add(sign(genesis.cluster(), authority, Id128.random(new SecureRandom()),
+                    new Change.SetArchive(archive)));
+        }
+        byte[] firstOrder = new WireWriter().list(orders, (order, to) -> to.bytes(order)).toBytes();
         List<Bundle> bundles;
         try {
             bundles = nodes.parallelStream().map(node -> {
@@ -93,7 +107,7 @@ public final class ClusterFounder {
      * A genesis cannot name a level, since its layout is fixed for ever. So the founder, who alone ever holds every node's
      * key, signs the order that {@code cluster upgrade} would give.
      */
-    private static byte[] firstOrder(Hash cluster, Authority authority, List<Bundle.FirstKeys> keys) {
+    private static byte[] raiseLevel(Hash cluster, Authority authority, List<Bundle.FirstKeys> keys) {
         Id128 id = Id128.random(new SecureRandom());
         int level = Build.CURRENT.newestLevel();
         Hash statement = Change.RaiseLevel.digest(cluster, id, level);
@@ -101,8 +115,11 @@ public final class ClusterFounder {
                 .map(each -> new Signer(cluster, each.issued().keyCertificate(), each.secrets().signing())
                         .seal(statement))
                 .toList();
-        return new SignedCommand(id, "founding", System.currentTimeMillis(),
-                List.of(new Change.RaiseLevel(level, consents)))
+        return sign(cluster, authority, id, new Change.RaiseLevel(level, consents));
+    }
+
+    private static byte[] sign(Hash cluster, Authority authority, Id128 id, Change change) {
+        return new SignedCommand(id, "founding", System.currentTimeMillis(), List.of(change))
                 .sign(cluster, authority.epoch(), authority.signingKey());
     }
 

@@ -25,17 +25,18 @@ import java.util.regex.Pattern;
  * @param networkThreads 0 to choose by {@code cores}
  * @param cores this node's share of the machine, which paces its flushes
  * @param leaderRate see {@link Settings#withLeaderRate}
+ * @param localRetentionBytes see {@link Settings}
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
         Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
-        int networkThreads, double cores, int leaderRate) {
+        int networkThreads, double cores, int leaderRate, long localRetentionBytes) {
     public static final String FILE_NAME = "node.conf";
 
     private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
             "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores",
-            "leader-rate");
+            "leader-rate", "local-retention");
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
-    private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30);
+    private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
     private static final long MIN_MEMORY = 4 << 20;
 
@@ -73,7 +74,8 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.optional("network-threads", value -> number(value, 0, 64), 0),
                 settings.optional("cores", NodeConfig::cores,
                         (double) Runtime.getRuntime().availableProcessors() / nodesInProcess),
-                settings.optional("leader-rate", value -> number(value, 0, 10_000_000), 0));
+                settings.optional("leader-rate", value -> number(value, 0, 10_000_000), 0),
+                settings.optional("local-retention", NodeConfig::retention, 0L));
     }
 
     public Bundle bundle() {
@@ -101,6 +103,11 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
         return require(bytes >= MIN_MEMORY, bytes, "it must be at least 4MiB");
     }
 
+    private static long retention(String value) {
+        long bytes = quantity(value, BYTES, "a size such as 256MiB or 2TiB");
+        return require(bytes > 0, bytes, "it must be at least 1MiB");
+    }
+
     private static Duration duration(String value, long leastMillis) {
         long millis = quantity(value, MILLIS, "a time such as 600ms, 30s, 10m or 2h");
         return Duration.ofMillis(require(millis >= leastMillis && millis <= Duration.ofDays(3650).toMillis(), millis,
@@ -110,7 +117,7 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
     private static long quantity(String value, Map<String, Long> units, String expected) {
         Matcher parts = QUANTITY.matcher(value);
         Long unit = parts.matches() ? units.get(parts.group(2)) : null;
-        if (unit == null) {
+        if (unit == null || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / unit) {
             throw new IllegalArgumentException("\"" + value + "\" is not " + expected);
         }
         return Long.parseLong(parts.group(1)) * unit;

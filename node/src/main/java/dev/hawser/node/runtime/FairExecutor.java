@@ -38,6 +38,15 @@ final class FairExecutor {
         startNext();
     }
 
+    /** The same, unless the payer already has so many tasks waiting. */
+    synchronized boolean offer(Payer payer, Runnable work, int mostWaiting) {
+        if (waiting.size(payer) >= mostWaiting) {
+            return false;
+        }
+        execute(payer, work);
+        return true;
+    }
+
     private void startNext() {
         Task task = idle == 0 ? null : waiting.poll(payer -> running.getOrDefault(payer, 0) < threadsEach);
         if (task != null) {

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 /** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
 public final class NodeThreads implements AutoCloseable {
     private static final int IDLE_SECONDS = 10;
+    /** They mostly wait: a read of S3 takes 100 to 200 ms. */
+    private static final int ARCHIVE_READERS = 16;
+    private static final int ARCHIVE_READS_EACH = 1024;
 
     private final EventLoopGroup network;
     private final EventLoopGroup links;
@@ -28,6 +31,9 @@ public final class NodeThreads implements AutoCloseable {
     private final Executor groupedReads;
     private final ExecutorService bulk;
     private final FairExecutor bulkInTurns;
+    private final ExecutorService archiveWork;
+    private final ExecutorService archiveReads = pool("hawser-archive-read", ARCHIVE_READERS);
+    private final FairExecutor archiveReadsInTurns = new FairExecutor(archiveReads, ARCHIVE_READERS);
     private final ExecutorService keys = pool("hawser-keys", 1);
     private final CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
     private final PauseMeter pauseMeter = new PauseMeter();
@@ -37,6 +43,7 @@ public final class NodeThreads implements AutoCloseable {
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
+        archiveWork = pool("hawser-archive", Math.min(2 * nodes, 16));
         network = Sockets.loops("hawser-net", networkThreads);
         links = engineThreads == 0 || networkThreads == 1 ? network : Sockets.loops("hawser-link", networkThreads);
         engines = engineThreads == 0 ? network : Sockets.loops("hawser-engine", engineThreads);
@@ -101,6 +108,16 @@ public final class NodeThreads implements AutoCloseable {
         return task -> bulkInTurns.execute(payer, task);
     }
 
+    /** For a node's own calls to the archive, which may never return. */
+    public Executor archiveWork() {
+        return archiveWork;
+    }
+
+    /** Payers take turns. Returns false, and drops the read, if this one has too many waiting. */
+    public boolean offerArchiveRead(Payer payer, Runnable read) {
+        return archiveReadsInTurns.offer(payer, read, ARCHIVE_READS_EACH);
+    }
+
     public Executor logWriters() {
         return logWriters;
     }
@@ -116,6 +133,8 @@ public final class NodeThreads implements AutoCloseable {
 
     @Override
     public void close() {
+        // A store that hangs must not keep the node from stopping.
+        Stream.of(archiveWork, archiveReads).forEach(ExecutorService::shutdownNow);
         Stream.of(logWriters, housekeeping, reads, bulk, keys).forEach(ExecutorService::close);
         Stream.of(engines, network, links, heartbeats).map(group -> group.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()

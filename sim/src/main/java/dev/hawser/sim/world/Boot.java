@@ -4,6 +4,7 @@ import static dev.hawser.sim.world.Scheduler.MICRO;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
 import dev.hawser.api.LeaseClock;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
@@ -12,6 +13,7 @@ import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.peer.message.Frame;
+import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
@@ -255,6 +257,22 @@ public final class Boot implements Platform {
     @Override
     public void offload(boolean bulk, Runnable task) {
         later(world.vary(bulk ? world.shape.syncNanos() : 50 * MICRO), task);
+    }
+
+    @Override
+    public @Nullable ObjectStore archive() {
+        return null;
+    }
+
+    @Override
+    public void offloadArchive(Runnable task) {
+        offload(true, task);
+    }
+
+    @Override
+    public boolean offloadArchive(Payer payer, Runnable task) {
+        offload(true, task);
+        return true;
     }
 
     @Override

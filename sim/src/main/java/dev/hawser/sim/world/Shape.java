@@ -51,6 +51,6 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
     Settings settings(int node) {
         long failure = Settings.DEFAULT_FAILURE_MILLIS;
         return new Settings(node, failure, repairGraceMillis, 3 << 20,
-                TAIL_BYTES, 2500, busy ? 10 : 100_000, node % 2 == 0, leaderRate, 1);
+                TAIL_BYTES, 2500, busy ? 10 : 100_000, node % 2 == 0, leaderRate, 1, 0);
     }
 }

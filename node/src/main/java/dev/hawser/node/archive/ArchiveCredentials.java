@@ -1,0 +1,58 @@
+package dev.hawser.node.archive;
+
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.client.files.SettingsFile;
+import dev.hawser.stores.S3Keys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The only two places in which a bucket's credentials are sought: a file, and then the environment. */
+public final class ArchiveCredentials {
+    private static final String WHAT = "file of S3 credentials";
+    private static final String ID = "aws_access_key_id";
+    private static final String SECRET = "aws_secret_access_key";
+    private static final String TOKEN = "aws_session_token";
+
+    private ArchiveCredentials() {}
+
+    /** The file holds one profile of an AWS credentials file, with or without its heading. */
+    public static S3Keys read(Path file) throws IOException {
+        String text = SettingsFile.text(file, WHAT).replaceAll("(?m)^\\h*\\[[^\\]\\r\\n]*]", "#");
+        SettingsFile settings = new SettingsFile(file, text, WHAT, List.of(ID, SECRET, TOKEN));
+        String token = settings.optional(TOKEN, value -> value, "");
+        return new S3Keys(settings.required(ID, ArchiveCredentials::word),
+                settings.required(SECRET, ArchiveCredentials::word), token.isEmpty() ? null : token);
+    }
+
+    private static String word(String value) {
+        if (!value.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException("it is empty, or has a blank or a character that is not ASCII");
+        }
+        return value;
+    }
+
+    public static @Nullable S3Keys from(Map<String, String> environment) {
+        String id = environment.getOrDefault("AWS_ACCESS_KEY_ID", "").strip();
+        String secret = environment.getOrDefault("AWS_SECRET_ACCESS_KEY", "").strip();
+        String token = environment.getOrDefault("AWS_SESSION_TOKEN", "").strip();
+        return id.isEmpty() || secret.isEmpty() ? null : new S3Keys(id, secret, token.isEmpty() ? null : token);
+    }
+
+    /** A node's. The file is read for each request, so replacing it needs no restart. */
+    static S3Keys ofNode(Path file) {
+        try {
+            S3Keys keys = Files.exists(file) ? read(file) : from(System.getenv());
+            if (keys == null) {
+                throw new StoreException(StoreException.Kind.DENIED, "this node has no credentials for the archive:"
+                        + " write " + ID + " and " + SECRET + " to " + file);
+            }
+            return keys;
+        } catch (IOException e) {
+            throw new StoreException(StoreException.Kind.DENIED, String.valueOf(e.getMessage()), e);
+        }
+    }
+}
