@@ -44,7 +44,10 @@ final class NodeChannel implements NodeConnection.Listener {
 
     static final int GIVE_UP_MILLIS = 5000;
     private static final int PING_MILLIS = 100;
+    private static final int PING_AGAIN_MILLIS = 400;
     private static final int SILENT_MILLIS = 350;
+    /** How much longer a connection may be quiet while the node answers on others. */
+    private static final int EXCUSED_MILLIS = 700;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
     private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -59,6 +62,7 @@ final class NodeChannel implements NodeConnection.Listener {
     final AppendBacklog appends;
     private final Dialler dialler;
     private final Passes passes;
+    private final LastAnswer lastAnswer;
     private final Observer observer;
     private final Io io;
     private final List<PendingCall> awaitingConnection = new ArrayList<>();
@@ -73,6 +77,7 @@ final class NodeChannel implements NodeConnection.Listener {
     private long redialAt;
     private long heardAt;
     private int quietMillis;
+    private int nextPingMillis;
     private int unansweredReads;
     /** The id of the last read that was overdue here, until the node answers it; otherwise 0. */
     private long overdueRead;
@@ -80,11 +85,12 @@ final class NodeChannel implements NodeConnection.Listener {
     private long usualReadNanos;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
-    NodeChannel(int node, String address, Dialler dialler, Passes passes, Observer observer, Io io) {
+    NodeChannel(int node, String address, Dialler dialler, Passes passes, LastAnswer lastAnswer, Observer observer, Io io) {
         this.node = node;
         this.address = address;
         this.dialler = dialler;
         this.passes = passes;
+        this.lastAnswer = lastAnswer;
         this.observer = observer;
         this.io = io;
         redialAt = io.nanos();
@@ -199,13 +205,18 @@ final class NodeChannel implements NodeConnection.Listener {
             quietMillis = 0;
             return;
         }
+        nextPingMillis = quietMillis == 0 ? PING_MILLIS : nextPingMillis;
         quietMillis += millis;
-        if (open != null && quietMillis % PING_MILLIS < millis) {
+        long silentMillis = open == null
+                ? quietMillis
+                : Math.max(Math.min(quietMillis, lastAnswer.millisAgo(io.nanos())), quietMillis - EXCUSED_MILLIS);
+        if (open != null && quietMillis >= nextPingMillis && (silentMillis >= PING_MILLIS || trouble != null)) {
+            nextPingMillis = quietMillis + PING_AGAIN_MILLIS;
             open.ping();
         }
         if (quietMillis >= GIVE_UP_MILLIS) {
             close("has not answered for " + GIVE_UP_MILLIS + " ms");
-        } else if (quietMillis >= SILENT_MILLIS && trouble == null) {
+        } else if (silentMillis >= SILENT_MILLIS && trouble == null) {
             trouble = "is not answering";
             rerouteAwaiting();
             List.copyOf(unanswered.values()).forEach(call -> observer.overdue(this, call));
@@ -229,6 +240,7 @@ final class NodeChannel implements NodeConnection.Listener {
 
     @Override
     public void replied(long id, Reply reply) {
+        lastAnswer.note(io.nanos());
         if (id == overdueRead) {
             overdueRead = 0;
         }

@@ -98,7 +98,7 @@ final class RoutingTable {
     /** A channel for one question, which the routes cannot close and which refuses only the keys that are so known. */
     NodeChannel linkApart(String address, Retirements known) {
         return new NodeChannel(0, address, channel -> io.dial(address, 0, node -> keyFloor(known, node), channel),
-                shared.passes(), observer, io);
+                shared.passes(), new LastAnswer(io.nanos()), observer, io);
     }
 
     /** Takes the latest proven routes, and whatever the application's own source of routes says now. */
@@ -312,7 +312,8 @@ final class RoutingTable {
     }
 
     private NodeChannel newLink(int node, String address) {
-        return new NodeChannel(node, address, this::dial, shared.passes(), observer, io);
+        LastAnswer lastAnswer = shared.lastAnswers().computeIfAbsent(address, first -> new LastAnswer(io.nanos()));
+        return new NodeChannel(node, address, this::dial, shared.passes(), lastAnswer, observer, io);
     }
 
     private CompletableFuture<Io.Connection> dial(NodeChannel channel) {

@@ -2,17 +2,20 @@ package dev.hawser.client;
 
 import dev.hawser.api.Retirements;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What all of a client's I/O threads have in common.
  *
  * @param retirements those that the profile knows of
+ * @param lastAnswers by address
  */
 record Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options,
-        Locations locations, Passes passes, AtomicLong heldBytes) {
+        Locations locations, Passes passes, AtomicLong heldBytes, Map<String, LastAnswer> lastAnswers) {
     Shared(String cluster, List<String> seeds, Retirements retirements, ClientOptions options, Locations locations) {
         this(cluster, seeds, retirements, options, locations, new Passes(),
-                new AtomicLong());
+                new AtomicLong(), new ConcurrentHashMap<>());
     }
 }

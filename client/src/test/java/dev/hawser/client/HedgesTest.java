@@ -18,7 +18,7 @@ class HedgesTest {
     private PendingCall send(int limit, String token) {
         PendingCall call = new PendingCall(new Request.Read("key", "t", "s", 0, limit, false, token), 0, 0, true, 0, 0,
                 reply -> {});
-        call.active = new NodeChannel(1, "", null, null, null, new NettyIo(null));
+        call.active = new NodeChannel(1, "", null, null, null, null, new NettyIo(null));
         call.attempts = 1;
         hedges.sent(call);
         return call;
