@@ -85,7 +85,8 @@ final class NodeChannel implements NodeConnection.Listener {
     private long usualReadNanos;
 
     /** {@code node} is 0 for a seed, whose id is learnt from its certificate. */
-    NodeChannel(int node, String address, Dialler dialler, Passes passes, LastAnswer lastAnswer, Observer observer, Io io) {
+    NodeChannel(int node, String address, Dialler dialler, Passes passes, LastAnswer lastAnswer, Observer observer,
+            Io io) {
         this.node = node;
         this.address = address;
         this.dialler = dialler;

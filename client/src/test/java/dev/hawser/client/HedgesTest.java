@@ -39,7 +39,7 @@ class HedgesTest {
     @Test
     void aNodeWhoseReadsAreLateGetsFewUntilTheyAreNot() {
         NodeChannel slow = send(1, "token").active;
-        NodeChannel quick = new NodeChannel(2, "", null, null, null, new NettyIo(null));
+        NodeChannel quick = new NodeChannel(2, "", null, null, null, null, new NettyIo(null));
         assertEquals(1, slow.shareOfReadsBeside(quick));
         hedges.wake(100 * MILLI);
         assertEquals(0.1, slow.shareOfReadsBeside(quick));

@@ -1,0 +1,159 @@
+package dev.hawser.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.NodeConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** A connection that has been sent one request, and stays quiet. */
+class NodeChannelTest {
+    private static final int TICK_MILLIS = 25;
+
+    private final List<Long> pingedAt = new ArrayList<>();
+    private final List<Long> overdueAt = new ArrayList<>();
+    private long millis;
+
+    private void waitWhileOthersAreAnsweredUntil(long lastAnswerMillis) {
+        Quiet quiet = new Quiet();
+        LastAnswer lastAnswer = new LastAnswer(0);
+        NodeChannel channel = new NodeChannel(1, "", any -> CompletableFuture.completedFuture(quiet), new Passes(),
+                lastAnswer, quiet, quiet);
+        channel.send(new PendingCall(Request.Routes.KEYLESS, 0, 0, false, 0, 0, reply -> {}));
+        for (millis = TICK_MILLIS; millis <= 1100; millis += TICK_MILLIS) {
+            if (millis <= lastAnswerMillis) {
+                lastAnswer.note(quiet.nanos());
+            }
+            channel.tick(TICK_MILLIS);
+        }
+    }
+
+    @Test
+    void aSilentNodeIsPingedAndSoonLeft() {
+        waitWhileOthersAreAnsweredUntil(0);
+        assertEquals(List.of(100L, 500L, 900L), pingedAt);
+        assertEquals(List.of(350L), overdueAt);
+    }
+
+    @Test
+    void aNodeThatWasOnlyBehindIsLeftAsSoonAfterItsLastAnswer() {
+        waitWhileOthersAreAnsweredUntil(300);
+        assertEquals(List.of(400L, 800L), pingedAt);
+        assertEquals(List.of(650L), overdueAt);
+    }
+
+    @Test
+    void oneDeadConnectionIsStillFound() {
+        waitWhileOthersAreAnsweredUntil(Long.MAX_VALUE);
+        assertEquals(List.of(800L), pingedAt);
+        assertEquals(List.of(1050L), overdueAt);
+    }
+
+    private final class Quiet implements Io, Io.Connection, NodeChannel.Observer {
+        @Override
+        public void ping() {
+            pingedAt.add(millis);
+        }
+
+        @Override
+        public void overdue(NodeChannel channel, PendingCall call) {
+            overdueAt.add(millis);
+        }
+
+        @Override
+        public long nanos() {
+            return millis * 1_000_000;
+        }
+
+        @Override
+        public Identity node() {
+            return new Identity("cluster", Identity.Role.NODE, 1, 0);
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public boolean maySend(NodeChannel channel, Identity node, PendingCall call) {
+            return true;
+        }
+
+        @Override
+        public long heardNanos() {
+            return 0;
+        }
+
+        @Override
+        public void send(long id, Request request, String shown) {}
+
+        @Override
+        public long unsentBytes() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long wallMillis() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean isOwnThread() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void schedule(Runnable task, int millis) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
+                NodeConnection.Listener listener) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> shutDown() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void replied(NodeChannel channel, Identity node, PendingCall call, Reply reply) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void lost(NodeChannel channel, PendingCall call) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void unsent(NodeChannel channel, PendingCall call) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
