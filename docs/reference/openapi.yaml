@@ -51,6 +51,22 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Page'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/streams:
+    get:
+      operationId: listStreams
+      summary: A page of a tenant's streams, in the order of their names' bytes.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/StreamList'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants/{tenant}/streams/{stream}/receipt:
     get:
       operationId: receipt
@@ -214,6 +230,8 @@ components:
     name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     from: {name: from, in: query, description: The first version to return. Backward from 0 is an empty page., schema: {$ref: '#/components/schemas/Version'}}
     limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
+    prefix: {name: prefix, in: query, description: Only the names that start with this., schema: {type: string}}
+    after: {name: after, in: query, description: Only the names after this one., schema: {type: string}}
     direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
     token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}
     cursor: {name: cursor, in: query, description: Without one the feed starts at its first event., schema: {type: string}}
@@ -281,6 +299,19 @@ components:
         head: {$ref: '#/components/schemas/Version'}
         token: {type: string}
         served_by: {type: integer}
+    StreamList:
+      type: object
+      required: [streams, next]
+      properties:
+        streams:
+          type: array
+          items:
+            type: object
+            required: [name, version]
+            properties:
+              name: {$ref: '#/components/schemas/Name'}
+              version: {$ref: '#/components/schemas/Version'}
+        next: {type: [string, 'null'], description: What to pass as after. Null on the last page.}
     FeedPage:
       type: object
       required: [events, cursor, more]

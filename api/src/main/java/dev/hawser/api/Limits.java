@@ -80,6 +80,15 @@ public final class Limits {
                 && event.type().equals(POSITION_TYPE) && !event.json();
     }
 
+    /** Returns what is wrong with a request for a page of streams, or null. */
+    public static @Nullable String listingProblem(String prefix, String after, int limit) {
+        if (limit < 1 || limit > PAGE_EVENTS) {
+            return "the limit must be from 1 to " + PAGE_EVENTS;
+        }
+        String problem = prefix.isEmpty() ? null : nameProblem("prefix", prefix);
+        return problem != null || after.isEmpty() ? problem : nameProblem("name to start after", after);
+    }
+
     /** Returns why a stream that has no events yet cannot have this name, or null. */
     public static @Nullable String newStreamProblem(String stream) {
         return stream.startsWith(POSITION_PREFIX)

@@ -69,6 +69,20 @@ public sealed interface Reply {
         }
     }
 
+    /** Some of a tenant's streams on one shard, {@linkplain StreamHead#BY_NAME by name}, and whether others follow. */
+    record Streams(List<StreamHead> streams, boolean more) implements Reply {
+        @Override
+        public void write(WireWriter out) {
+            out.u8(9).list(streams, StreamHead::write).bool(more);
+        }
+
+        private static Streams read(WireReader in) {
+            Streams page = new Streams(in.list(Limits.PAGE_EVENTS, StreamHead::read), in.bool());
+            WireReader.require(!page.more || !page.streams.isEmpty(), "an empty page has more");
+            return page;
+        }
+    }
+
     /**
      * Where a tenant lives. This never changes.
      *
@@ -215,6 +229,7 @@ public sealed interface Reply {
             case 6 -> Failure.read(in, unknown);
             case 7 -> new RoutesProof(in.bytes());
             case 8 -> new Confirmation(in.number(), in.list(many, Floor::read), in.list(many, Floor::read));
+            case 9 -> Streams.read(in);
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

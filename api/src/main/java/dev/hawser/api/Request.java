@@ -82,6 +82,18 @@ public sealed interface Request {
     }
 
     /**
+     * Answered by {@link Reply.Streams}, at any replica: a tenant's streams on one shard. It is linearizable.
+     *
+     * @param after only names above this one; empty for the first page
+     */
+    record Streams(String key, String tenant, int shard, String prefix, String after, int limit) implements Request {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(8).string(shown).string(tenant).number(shard).string(prefix).string(after).number(limit);
+        }
+    }
+
+    /**
      * Answered by {@link Reply.Located}, at any node.
      *
      * @param provenTenants the size of the tree of tenants in which the client wants a proof; 0 for none
@@ -199,6 +211,8 @@ public sealed interface Request {
             case 5 -> new Call(in.string(), in.string(), in.bytes());
             case 6 -> new ProveRoutes(in.number() - 1);
             case 7 -> new Confirm(in.number());
+            case 8 ->
+                new Streams(in.string(), in.string(), in.smallNumber(), in.string(), in.string(), in.smallNumber());
             default -> null;
         };
     }

@@ -30,6 +30,7 @@ import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
 import dev.hawser.cli.events.AppendCommand;
 import dev.hawser.cli.events.ReadCommand;
+import dev.hawser.cli.events.StreamListCommand;
 import dev.hawser.cli.proofs.ExportCommand;
 import dev.hawser.cli.proofs.ReceiptCommand;
 import dev.hawser.cli.proofs.VerifyCommand;
@@ -55,6 +56,7 @@ public final class Commands {
     static final Map<String, String> NOUNS = Map.of(
             "cluster", "Run a cluster on this machine, prepare one for real machines, or finish an upgrade.",
             "node", "Run a node, or change the cluster's membership.",
+            "stream", "Look at a tenant's streams.",
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
             "keys", "Rotate or revoke keys, or recover from their theft.",
@@ -78,6 +80,7 @@ public final class Commands {
         // Events
         routes.add(new Route("append", AppendCommand.class));
         routes.add(new Route("read", ReadCommand.class));
+        routes.add(new Route("stream list", StreamListCommand.class));
 
         // Administration
         routes.add(new Route("status", StatusCommand.class));

@@ -170,6 +170,20 @@ public final class HawserClient implements AutoCloseable {
         return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis), Reply.FeedPage.class);
     }
 
+    /**
+     * Lists a page of a tenant's streams, without reading their events.
+     *
+     * @param prefix empty for every stream
+     * @param after null for the first page, and then the last page's {@link StreamList#next()}
+     */
+    public StreamList streams(String tenant, String prefix, @Nullable String after, int limit) {
+        return await(() -> streamsAsync(tenant, prefix, after, limit), ErrorCode.UNAVAILABLE);
+    }
+
+    public CompletableFuture<StreamList> streamsAsync(String tenant, String prefix, @Nullable String after, int limit) {
+        return StreamList.fetch(this::send, key, tenant, prefix, after, limit);
+    }
+
     /** Asks where a tenant lives. Appends and reads do this for themselves, once for each tenant. */
     public ShardRange locate(String tenant) {
         return await(() -> locateAsync(tenant), ErrorCode.UNAVAILABLE);

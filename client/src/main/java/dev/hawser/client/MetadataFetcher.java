@@ -44,6 +44,8 @@ final class MetadataFetcher {
             return locate(call, read.tenant(), read.stream());
         } else if (call.request instanceof Request.Feed feed) {
             return feed.tenant() == null ? place(call, feed.shard()) : locate(call, feed.tenant(), null);
+        } else if (call.request instanceof Request.Streams streams) {
+            return locate(call, streams.tenant(), null);
         } else if (call.request instanceof Request.Call named && named.operation().equals(Request.Call.RECEIPT)) {
             return locateReceipt(call, new WireReader(named.body()));
         } else if (call.request instanceof Request.Locate locate) {
@@ -82,7 +84,7 @@ final class MetadataFetcher {
         return locate(call, tenant, stream);
     }
 
-    /** {@code stream} is null for a feed, which names its shard. */
+    /** {@code stream} is null for a feed or a listing, which names its shard. */
     private boolean locate(PendingCall call, String tenant, @Nullable String stream) {
         String key = call.request.key();
         ShardRange shards = locations.get(new Locations.Name(key, tenant));
@@ -93,6 +95,9 @@ final class MetadataFetcher {
         }
         if (stream != null) {
             return place(call, shards.shardOf(stream));
+        }
+        if (call.request instanceof Request.Streams streams) {
+            return place(call, streams.shard());
         }
         int shard = ((Request.Feed) call.request).shard();
         return shards.contains(shard) ? place(call, shard) : refuse(call, "that shard is not part of this feed");

@@ -104,6 +104,7 @@ final class PendingCall {
         return (request instanceof Request.Append && reply instanceof Reply.Appended)
                 || (request instanceof Request.Read && reply instanceof Reply.Page)
                 || (request instanceof Request.Feed && reply instanceof Reply.FeedPage)
+                || (request instanceof Request.Streams && reply instanceof Reply.Streams)
                 || (request instanceof Request.Locate && reply instanceof Reply.Located)
                 || (outgoing instanceof Request.Routes && reply instanceof Reply.Routes)
                 || (outgoing instanceof Request.ProveRoutes && reply instanceof Reply.RoutesProof)

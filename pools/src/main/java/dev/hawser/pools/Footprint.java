@@ -15,6 +15,7 @@ public final class Footprint {
     private static final int EVENT_BYTES = 256;
     private static final int USUAL_EVENT_BYTES = 2 << 10;
     private static final int FLOOR_BYTES = 32;
+    private static final int HEAD_BYTES = 96;
     public static final int ANCHOR_BYTES = 32;
 
     private Footprint() {}
@@ -30,6 +31,8 @@ public final class Footprint {
             bytes += of(read.tenant()) + of(read.stream()) + of(read.token());
         } else if (request instanceof Request.Feed feed) {
             bytes += of(feed.tenant()) + of(feed.stream());
+        } else if (request instanceof Request.Streams streams) {
+            bytes += of(streams.tenant()) + of(streams.prefix()) + of(streams.after());
         } else if (request instanceof Request.Locate locate) {
             bytes += of(locate.tenant());
         } else if (request instanceof Request.Call call) {
@@ -61,6 +64,9 @@ public final class Footprint {
         }
         if (reply instanceof Reply.FeedPage page) {
             return of(page.events()) + (long) ANCHOR_BYTES * page.anchors().size();
+        }
+        if (reply instanceof Reply.Streams page) {
+            return page.streams().stream().mapToLong(head -> HEAD_BYTES + of(head.name())).sum();
         }
         if (reply instanceof Reply.Confirmation confirmation) {
             return (long) FLOOR_BYTES * (confirmation.keys().size() + confirmation.generations().size());

@@ -51,7 +51,8 @@ public final class Reservation implements AutoCloseable {
 
     /** Takes what a request needs while it waits. Returns the refusal, holding nothing, if that is past a share. */
     public synchronized Reply.@Nullable Failure admit(Request request) {
-        boolean reads = request instanceof Request.Read || request instanceof Request.Feed;
+        boolean reads = request instanceof Request.Read || request instanceof Request.Feed
+                || request instanceof Request.Streams;
         if (!add(Resource.BYTES, Footprint.of(request))) {
             return refusal(Resource.BYTES);
         }

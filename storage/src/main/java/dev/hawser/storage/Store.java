@@ -140,6 +140,12 @@ public interface Store extends StoreReads, AutoCloseable {
     /** The index of the committed entry that holds an event id, or 0. An id that is new costs no disk read. */
     long findEvent(int shard, Id128 eventKey);
 
+    /**
+     * The first names of a tenant's committed streams whose UTF-8 bytes are at least {@code from}, in that order. It reads
+     * no entry.
+     */
+    List<String> streams(int shard, Id128 tenantId, byte[] from, int limit);
+
     /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
     @Nullable
     Entry entry(int shard, long index);

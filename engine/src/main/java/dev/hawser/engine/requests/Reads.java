@@ -94,6 +94,13 @@ final class Reads {
     }
 
     /** From any thread. */
+    void streams(HostedShard shard, PendingRead pending, Request.Streams request, Tenant tenant) {
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
+                () -> inTurn(shard, pending, () -> StreamLists.page(loop.store, request, tenant, pending)),
+                shard::refusal));
+    }
+
+    /** From any thread. */
     void feed(HostedShard shard, PendingRead pending, Request.Feed feed, @Nullable Tenant tenant) {
         long wait = Math.min(MAX_FEED_WAIT_NANOS, feed.waitMillis() * 1_000_000L);
         long now = loop.platform.nanos();

@@ -129,6 +129,7 @@ public final class RequestHandler {
             case Request.Read read -> read.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
+            case Request.Streams streams -> streams.tenant();
             case Request.Routes _,Request.Keyless _,Request.Call _ -> null;
         };
         Tenant tenant = name == null ? null : directory.tenant(name);
@@ -165,6 +166,7 @@ public final class RequestHandler {
         return switch (request) {
             case Request.Append append -> credential.mayWrite(append.tenant());
             case Request.Read read -> credential.mayRead(read.tenant());
+            case Request.Streams streams -> credential.mayRead(streams.tenant());
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
             case Request.Feed feed ->
                 feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
@@ -202,6 +204,8 @@ public final class RequestHandler {
                     new PendingRead(directory, read.key(), version, reservation, reply));
             case Request.Feed feed ->
                 feed(feed, tenant, new PendingRead(directory, feed.key(), version, reservation, reply));
+            case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
+                    new PendingRead(directory, streams.key(), version, reservation, reply));
             case Request.Locate locate ->
                 directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
             case Request.Routes _,Request.Keyless _,Request.Call _ -> directory.routes();
@@ -269,6 +273,13 @@ public final class RequestHandler {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the limit must be at most " + Limits.PAGE_EVENTS);
         }
         return startRead(feed.shard(), pending, shard -> reads.feed(shard, pending, feed, tenant));
+    }
+
+    private @Nullable Reply streams(Request.Streams request, Tenant tenant, PendingRead pending) {
+        String problem = StreamLists.problem(request, tenant);
+        return problem != null
+                ? Reply.Failure.of(ErrorCode.BAD_REQUEST, problem)
+                : startRead(request.shard(), pending, shard -> reads.streams(shard, pending, request, tenant));
     }
 
     private @Nullable Reply startRead(int id, PendingRead pending, Consumer<HostedShard> start) {

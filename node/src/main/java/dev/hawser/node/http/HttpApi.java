@@ -53,6 +53,7 @@ final class HttpApi {
         endpoints.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
                 .add("GET", STREAM + "/receipt", streams::receipt)
+                .add("GET", TENANT + "/streams", streams::list)
                 .add("GET", STREAM + "/feed", feeds::ofStream)
                 .add("GET", TENANT + "/feed", feeds::ofTenant)
                 .add("GET", "/v1/feed", feeds::ofAllTenants)

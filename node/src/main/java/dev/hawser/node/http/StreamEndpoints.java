@@ -4,10 +4,13 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamHead;
+import dev.hawser.client.StreamList;
 import dev.hawser.client.feed.ReadAhead;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Appends to a stream, and reads it. */
+/** Appends to a stream, reads it, and lists a tenant's streams. */
 final class StreamEndpoints {
     private static final int SHORT_PAGE_BYTES = 64 << 10;
 
@@ -52,6 +55,15 @@ final class StreamEndpoints {
         });
     }
 
+    CompletableFuture<Response> list(HttpCall call) {
+        String key = call.key();
+        Target target = call.target();
+        target.allow("prefix", "limit", "after");
+        return StreamList.fetch(request -> backend.send(request).thenApplyAsync(call::keep, call.loop()), key,
+                call.tenant(), Objects.requireNonNullElse(target.text("prefix"), ""), target.text("after"),
+                target.limit()).thenApply(StreamEndpoints::listing);
+    }
+
     CompletableFuture<Response> receipt(HttpCall call) {
         String key = call.key();
         Target target = call.target();
@@ -82,6 +94,20 @@ final class StreamEndpoints {
             json.writeStringField("token", appended.token());
             json.writeBooleanField("duplicate", appended.duplicate());
             json.writeNumberField("written", appended.written());
+        }));
+    }
+
+    private static Response listing(StreamList page) {
+        return Response.json(200, JsonWriting.object(64 * (page.streams().size() + 1), json -> {
+            json.writeArrayFieldStart("streams");
+            for (StreamHead stream : page.streams()) {
+                json.writeStartObject();
+                json.writeStringField("name", stream.name());
+                json.writeNumberField("version", stream.version());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+            json.writeStringField("next", page.next());
         }));
     }
 

@@ -17,6 +17,7 @@ public record PayerRules(Directory directory) {
             case Request.Append append -> append.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
+            case Request.Streams streams -> streams.tenant();
             case Request.Locate locate -> locate.tenant();
             case Request.Call call -> ProofCalls.tenantOf(call);
             default -> null;

@@ -37,6 +37,7 @@ public enum Domain {
     TENANT_LEAF("hw2.tenant"),
     TENANT_BRANCH("hw2.tenant-branch"),
     LEVEL("hw2.level"),
+    NAME_PART("hw2.name-part"),
     CHECKED("hw1.checked");
     // @formatter:on
 

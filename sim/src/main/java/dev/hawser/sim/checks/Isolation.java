@@ -71,6 +71,7 @@ final class Isolation extends Check {
             case Request.Append append -> append.tenant();
             case Request.Read read -> read.tenant();
             case Request.Feed feed -> feed.tenant();
+            case Request.Streams streams -> streams.tenant();
             case Request.Locate locate -> locate.tenant();
             default -> null;
         };

@@ -6,17 +6,22 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.api.StreamHead;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Invocation;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** P4: every answer about a stream is the committed log, no older than the token or, without one, than the request. */
 final class ReadYourWrites extends Check {
@@ -32,6 +37,8 @@ final class ReadYourWrites extends Check {
         } else if (call.request instanceof Request.Feed feed && reply instanceof Reply.FeedPage page) {
             checkFeed(call, feed, page);
             world.reach(Landmark.FEED_READ, call.boot);
+        } else if (call.request instanceof Request.Streams streams && reply instanceof Reply.Streams page) {
+            checkListing(call, streams, page);
         } else if (reply instanceof Reply.Failure failure) {
             checkRefusal(call, failure);
         }
@@ -73,6 +80,27 @@ final class ReadYourWrites extends Check {
     private static boolean isFull(Reply.Page page) {
         return page.events().stream().mapToLong(stored -> 256 + stored.event().size())
                 .sum() >= Limits.PAGE_BYTES;
+    }
+
+    /** A listing has each stream in its range that was committed before the call, and invents none. */
+    private void checkListing(Call call, Request.Streams asked, Reply.Streams page) {
+        Map<String, Long> listed = new LinkedHashMap<>();
+        page.streams().forEach(head -> listed.put(head.name(), head.version()));
+        List<String> names = history.log(asked.shard()).stream().map(fact -> fact.entry.body())
+                .flatMap(body -> body instanceof EventBatch batch ? Stream.of(batch.unsequenced()) : Stream.empty())
+                .filter(append -> append.tenant().equals(asked.tenant())).map(UnsequencedAppend::stream)
+                .filter(name -> name.startsWith(asked.prefix()) && name.compareTo(asked.after()) > 0
+                        && !name.startsWith(Limits.RESERVED_PREFIX)
+                        && (!page.more() || name.compareTo(page.streams().getLast().name()) <= 0))
+                .distinct().sorted().toList();
+        require(names.stream().filter(listed::containsKey).toList()
+                .equals(page.streams().stream().map(StreamHead::name).toList()), () -> call + " lists " + listed);
+        for (String name : names) {
+            long version = listed.getOrDefault(name, 0L);
+            require(version >= history.version(asked.tenant(), name, call.committedBefore(asked.shard()))
+                    && version <= history.stream(asked.tenant(), name).size(),
+                    () -> call + " lists " + name + " at version " + version + ", which was not current");
+        }
     }
 
     private void checkFeed(Invocation call, Request.Feed feed, Reply.FeedPage page) {

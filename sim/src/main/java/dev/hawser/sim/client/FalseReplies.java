@@ -81,6 +81,7 @@ final class FalseReplies {
                     append.events().size());
             case Request.Read _ -> new Reply.Page(List.of(), 0, 0, "token", 1);
             case Request.Feed feed -> new Reply.FeedPage(List.of(), feed.after(), false);
+            case Request.Streams _ -> new Reply.Streams(List.of(), false);
             case Request.Routes _,Request.Call _ -> directory.routes();
         };
     }

@@ -235,6 +235,12 @@ public final class Clients implements Watcher {
                 dice.among(0, 2, 100), dice.among(0, 0, 1, 300), seen);
     }
 
+    /** Of the shard on which a stream has just begun. */
+    private Request.Streams listing(Account account, String stream) {
+        return new Request.Streams(account.key, account.tenant, range(account.tenant).shardOf(stream),
+                dice.oneIn(3) ? "item-" : "", dice.oneIn(3) ? dice.pick(STREAMS) : "", dice.among(2, 100));
+    }
+
     private Request intrude(Account account, String stream) {
         Account victim = dice.pick(accounts);
         return switch (dice.nextInt(4)) {
@@ -269,6 +275,9 @@ public final class Clients implements Watcher {
             if (dice.oneIn(2) && !stopped) {
                 send(account, read(account.key, account, append.stream(), dice.oneIn(2) ? null : appended.token()),
                         anyNode(), MAX_ATTEMPTS);
+            }
+            if (appended.version() == appended.written() && !stopped) {
+                send(account, listing(account, append.stream()), anyNode(), MAX_ATTEMPTS);
             }
         } else if (reply instanceof Reply.Failure failure) {
             if (failure.code() == ErrorCode.VERSION_CONFLICT && request instanceof Request.Append append) {

@@ -301,6 +301,11 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
+        return store.streams(shard, tenantId, from, limit);
+    }
+
+    @Override
     public @Nullable EntryView view(int shard, long index) {
         return store.view(shard, index);
     }

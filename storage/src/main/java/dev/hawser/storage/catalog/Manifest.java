@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Manifest(Catalog.Image catalog, List<TableLayout> tables, List<Segment> segments) {
     public static final String FILE = "snapshot";
     /** Of the snapshot and the index files. With any other, they are rebuilt. */
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     void save(Disk disk, FolderIdentity identity) throws IOException {
         WireWriter out = new WireWriter().i64(identity.secret()).u8(FORMAT);

@@ -276,6 +276,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
+        return reader.streams(shard, tenantId, from, limit);
+    }
+
+    @Override
     public @Nullable EntryView view(int shard, long index) {
         return reader.view(shard, index);
     }

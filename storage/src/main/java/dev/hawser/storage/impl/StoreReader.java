@@ -23,6 +23,7 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.Scratch;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,6 +102,10 @@ final class StoreReader {
 
     long findEvent(int shard, Id128 event) {
         return ask(shard, 0L, replica -> index.findEvent(replica.incarnation, event));
+    }
+
+    List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
+        return ask(shard, List.of(), replica -> index.streams(replica.incarnation, tenantId, from, limit));
     }
 
     /** Reads just this entry of its run. Decoding computes its hash, which must be the one indexed. */

@@ -13,14 +13,16 @@ import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * All that the index will need of a run, kept until it commits: about 110 bytes an entry, and no payload.
  *
  * @param words for each entry its location, stream key, first version and event count; then every event's key. Of a
  *     spilled run, only its last entry's location.
+ * @param names the {@link NameRows} of the streams that begin in it
  */
-public record BatchSummary(long firstIndex, int entries, long[] words) {
+public record BatchSummary(long firstIndex, int entries, long[] words, long[] names) {
     static final int STREAM_AT = Location.WORDS;
     static final int VERSION_AT = STREAM_AT + 2;
     static final int EVENTS_AT = VERSION_AT + 1;
@@ -34,6 +36,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
         }
         int keyAt = entries.size() * ENTRY_WORDS;
         long[] words = new long[keyAt + 2 * events];
+        long[] names = NameRows.NONE;
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
             int at = i * ENTRY_WORDS;
@@ -44,13 +47,16 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
                 words[at + STREAM_AT + 1] = eventBatch.unsequenced().streamKey().low();
                 words[at + VERSION_AT] = eventBatch.firstVersion();
                 words[at + EVENTS_AT] = eventBatch.unsequenced().eventKeys().size();
+                if (eventBatch.firstVersion() == 1) {
+                    names = withName(names, eventBatch.owner(), eventBatch.unsequenced().stream());
+                }
                 for (Id128 key : eventBatch.unsequenced().eventKeys()) {
                     words[keyAt++] = key.high();
                     words[keyAt++] = key.low();
                 }
             }
         }
-        return new BatchSummary(entries.getFirst().index(), entries.size(), words);
+        return new BatchSummary(entries.getFirst().index(), entries.size(), words, names);
     }
 
     /** Of one entry of a block, which starts at {@code offset} in its record. */
@@ -58,7 +64,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
         long[] words = new long[ENTRY_WORDS + 2 * block.events(entry)];
         describe(block, entry, record.address(), offset, record.bytes() - offset, words, 0);
         block.copyEventKeys(entry, words, ENTRY_WORDS);
-        return new BatchSummary(block.index(entry), 1, words);
+        return new BatchSummary(block.index(entry), 1, words, withNewName(NameRows.NONE, block, entry));
     }
 
     /** Of a run whose first entry starts at {@code offset} in its record. */
@@ -66,14 +72,35 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
         Block block = run.entries();
         int keyAt = run.size() * ENTRY_WORDS;
         long[] words = new long[keyAt + 2 * IntStream.range(0, run.size()).map(block::events).sum()];
+        long[] names = NameRows.NONE;
         for (int entry = 0; entry < run.size(); entry++) {
             int start = offset + block.start(entry);
             int end = entry + 1 < run.size() ? offset + block.end(entry) : record.bytes();
             describe(block, entry, record.address(), start, end - start, words, entry * ENTRY_WORDS);
             block.copyEventKeys(entry, words, keyAt);
             keyAt += 2 * block.events(entry);
+            names = withNewName(names, block, entry);
         }
-        return new BatchSummary(run.firstIndex(), run.size(), words);
+        return new BatchSummary(run.firstIndex(), run.size(), words, names);
+    }
+
+    private static long[] withNewName(long[] names, Block block, int entry) {
+        if (block.firstVersion(entry) != 1) {
+            return names;
+        }
+        WireReader in = block.names(entry);
+        in.string(); // The tenant's.
+        return withName(names, block.tenantId(entry), in.string());
+    }
+
+    private static long[] withName(long[] names, Id128 tenantId, String stream) {
+        long[] added = NameRows.of(tenantId, stream);
+        if (names.length == 0) {
+            return added;
+        }
+        long[] all = Arrays.copyOf(names, names.length + added.length);
+        System.arraycopy(added, 0, all, names.length, added.length);
+        return all;
     }
 
     private static void describe(Block block, int entry, long address, int offset, int length, long[] words, int at) {
@@ -89,7 +116,8 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
     /** Enough to link the next run to it, and to read it back. */
     public BatchSummary spilled() {
         int last = (entries - 1) * ENTRY_WORDS;
-        return new BatchSummary(firstIndex, entries, Arrays.copyOfRange(words, last, last + Location.WORDS));
+        return new BatchSummary(firstIndex, entries, Arrays.copyOfRange(words, last, last + Location.WORDS),
+                NameRows.NONE);
     }
 
     public boolean isSpilled() {
@@ -126,21 +154,25 @@ public record BatchSummary(long firstIndex, int entries, long[] words) {
         return (words.length - entries * ENTRY_WORDS) / 2;
     }
 
+    int nameRows() {
+        return names.length / NameRows.WORDS;
+    }
+
     /** The most rows that it adds to any one section. */
     public int rows() {
-        return Math.max(entries, events());
+        return Math.max(Math.max(entries, events()), nameRows());
     }
 
     public void write(WireWriter out) {
-        out.number(firstIndex).number(entries).number(words.length);
-        for (long word : words) {
-            out.i64(word);
-        }
+        out.number(firstIndex).number(entries).number(words.length).number(names.length);
+        LongStream.concat(Arrays.stream(words), Arrays.stream(names)).forEach(out::i64);
     }
 
     public static BatchSummary read(WireReader in) {
-        BatchSummary batch = new BatchSummary(in.number(), in.smallNumber(), new long[in.smallNumber()]);
+        BatchSummary batch = new BatchSummary(in.number(), in.smallNumber(), new long[in.smallNumber()],
+                new long[in.smallNumber()]);
         Arrays.setAll(batch.words, _ -> in.i64());
+        Arrays.setAll(batch.names, _ -> in.i64());
         return batch;
     }
 }

@@ -109,6 +109,21 @@ public final class Index {
         return row == null ? 0 : row[2];
     }
 
+    /** See {@link Store#streams}. */
+    public List<String> streams(int incarnation, Id128 tenantId, byte[] from, int limit) {
+        while (true) {
+            View searched = view;
+            List<NameScan.Source> sources = new ArrayList<>();
+            searched.memtables.forEach(memtable -> sources.add(memtable.names));
+            searched.tables.forEach(table -> sources.add(table.section(Section.NAMES)::ceiling));
+            try {
+                return NameScan.names(sources, incarnation, tenantId, from, limit);
+            } catch (IllegalStateException unmapped) {
+                requireMerged(searched, unmapped);
+            }
+        }
+    }
+
     private long @Nullable [] find(Section section, long first, long second, long version) {
         long[] row = new long[section.words];
         while (true) {
@@ -116,11 +131,15 @@ public final class Index {
             try {
                 return search(searched, section, first, second, version, row) ? row : null;
             } catch (IllegalStateException unmapped) {
-                if (searched.tables.equals(view.tables)) {
-                    throw unmapped;
-                }
-                // A merge has closed a table. Its rows are in the new view.
+                requireMerged(searched, unmapped);
             }
+        }
+    }
+
+    /** Returns if a merge has closed one of the tables, whose rows are then in the new view. */
+    private void requireMerged(View searched, IllegalStateException unmapped) {
+        if (searched.tables.equals(view.tables)) {
+            throw unmapped;
         }
     }
 

@@ -4,6 +4,7 @@ package dev.hawser.storage.index;
 public final class Memtable {
     static final int BYTES_PER_ROW = 170;
 
+    final NewNames names;
     private final int capacity;
     private final long[] slots;
     private final long[] versions;
@@ -20,6 +21,7 @@ public final class Memtable {
 
     Memtable(int capacity) {
         this.capacity = capacity;
+        names = new NewNames(capacity);
         slots = new long[capacity * Section.SLOTS.words];
         versions = new long[capacity * Section.VERSIONS.words];
         events = new long[capacity * Section.EVENTS.words];
@@ -30,10 +32,11 @@ public final class Memtable {
     }
 
     boolean fits(BatchSummary batch) {
-        return slotCount + batch.entries() <= capacity && eventCount + batch.events() <= capacity;
+        return slotCount + batch.entries() <= capacity && eventCount + batch.events() <= capacity
+                && names.count() + batch.nameRows() <= capacity;
     }
 
-    /** A head is published last, so whoever sees it can also find its slot, versions and ids. */
+    /** Whoever sees a name can find its head, and whoever sees a head its slot, versions and ids. */
     void add(int incarnation, BatchSummary batch) {
         long[] words = batch.words();
         int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
@@ -58,6 +61,7 @@ public final class Memtable {
             }
             publish(count);
         }
+        names.add(incarnation, batch.names());
     }
 
     private void publish(int eventsOfEntry) {
@@ -81,6 +85,7 @@ public final class Memtable {
             case SLOTS -> slotHash;
             case VERSIONS -> version == Long.MAX_VALUE ? headHash : versionHash;
             case EVENTS -> eventHash;
+            case NAMES -> throw new IllegalArgumentException("names are scanned, not found");
         };
         int at = hash.find(first, second, version);
         if (at >= 0) {
@@ -94,7 +99,11 @@ public final class Memtable {
     }
 
     int count(Section section) {
-        return section == Section.SLOTS ? slotCount : eventCount;
+        return switch (section) {
+            case SLOTS -> slotCount;
+            case VERSIONS, EVENTS -> eventCount;
+            case NAMES -> names.count();
+        };
     }
 
     private long[] words(Section section) {
@@ -102,10 +111,11 @@ public final class Memtable {
             case SLOTS -> slots;
             case VERSIONS -> versions;
             case EVENTS -> events;
+            case NAMES -> throw new IllegalArgumentException("names are kept row by row");
         };
     }
 
     TableBuilder.Rows sorted(Section section) {
-        return new SortedRows(section, words(section), count(section));
+        return section == Section.NAMES ? names.inOrder() : new SortedRows(section, words(section), count(section));
     }
 }

@@ -4,7 +4,7 @@ import dev.hawser.storage.disk.Checksums;
 import java.util.List;
 
 /**
- * The three kinds of index row. A row is a fixed number of words and starts with its key. The first word is evenly
+ * The kinds of index row. A row is a fixed number of words and starts with its key. The first word is evenly
  * spread, and the low half of the second is the replica's incarnation.
  */
 enum Section {
@@ -13,7 +13,9 @@ enum Section {
     /** (stream, incarnation, version) to an index. A stream's last row is its head. */
     VERSIONS(4, 3),
     /** (event id, incarnation) to an index. */
-    EVENTS(3, 2);
+    EVENTS(3, 2),
+    /** (tenant, incarnation, name), once for each stream. See {@link NameRows}. */
+    NAMES(8, 8);
 
     static final List<Section> ALL = List.of(values());
 

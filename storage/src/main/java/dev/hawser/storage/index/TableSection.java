@@ -4,6 +4,8 @@ import dev.hawser.storage.disk.Checksums;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One section of a mapped index file. No answer rests on a word that has not passed its check. The file can change
@@ -91,7 +93,7 @@ final class TableSection {
 
     /** Copies out a row, and returns whether it comes after the key. */
     private boolean copyAndCompare(long number, long first, long second, long version, long[] row) {
-        copyChecked(groupAt(number), groupWords(), (int) (number % TableLayout.GROUP_ROWS) * rowWords, rowWords, row);
+        copyRow(number, row);
         return isAfter(row[0], row[1], row[2], first, second, version);
     }
 
@@ -100,6 +102,31 @@ final class TableSection {
             return rowFirst > first;
         }
         return rowSecond != second ? rowSecond > second : hasVersion && rowVersion > version;
+    }
+
+    /** The least row at or above a whole row, among those with its first two words, or null. */
+    long @Nullable [] ceiling(long[] key) {
+        long[] row = new long[rowWords];
+        long bucket = bucketAt(TableLayout.bucketOf(key[0], buckets));
+        copyChecked(bucket, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
+        long low = row[0];
+        copyChecked(bucket + TableLayout.BUCKET_BYTES, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
+        long[] least = null;
+        for (long high = row[0]; low < high;) {
+            long middle = (low + high) >>> 1;
+            copyRow(middle, row);
+            if (Arrays.compare(row, key) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+                least = row.clone();
+            }
+        }
+        return least != null && least[0] == key[0] && least[1] == key[1] ? least : null;
+    }
+
+    private void copyRow(long number, long[] row) {
+        copyChecked(groupAt(number), groupWords(), (int) (number % TableLayout.GROUP_ROWS) * rowWords, rowWords, row);
     }
 
     /** Fills {@code into} with whole groups from row {@code from} on, and returns how many rows that gave. */

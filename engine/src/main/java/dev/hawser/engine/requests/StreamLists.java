@@ -1,0 +1,67 @@
+package dev.hawser.engine.requests;
+
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StreamHead;
+import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.pools.Footprint;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one shard's page of a tenant's streams from the index alone. It may wait for the disk. */
+final class StreamLists {
+    private static final byte[] RESERVED = utf8(Limits.RESERVED_PREFIX);
+
+    private StreamLists() {}
+
+    /** Returns what is wrong with the request, or null. */
+    static @Nullable String problem(Request.Streams request, Tenant tenant) {
+        return tenant.shards().contains(request.shard())
+                ? Limits.listingProblem(request.prefix(), request.after(), request.limit())
+                : "that shard is not one of the tenant's";
+    }
+
+    static Reply page(Store store, Request.Streams request, Tenant tenant, PendingRead pending) {
+        List<String> names = names(store, request, tenant.id());
+        List<StreamHead> heads = names.stream().limit(request.limit()).map(name -> new StreamHead(name,
+                store.head(request.shard(), UnsequencedAppend.streamKey(tenant.id(), name)).version())).toList();
+        if (heads.stream().anyMatch(head -> head.version() == 0)) {
+            // A name is indexed after its head, so the replica has been dropped or the index is wrong.
+            throw new DamagedException(request.shard(), 0);
+        }
+        Reply page = new Reply.Streams(heads, names.size() > heads.size());
+        return pending.mayKeep(Footprint.of(page)) ? page : pending.outOfMemory();
+    }
+
+    /** One more than the limit, if there are so many. Reserved names are only for a prefix that asks for them. */
+    private static List<String> names(Store store, Request.Streams request, Id128 tenantId) {
+        int wanted = request.limit() + 1;
+        // No name lies between one and itself with a zero added.
+        byte[] from = later(utf8(request.prefix()), utf8(request.after() + "\0"));
+        List<String> names = new ArrayList<>(store.streams(request.shard(), tenantId, from, wanted));
+        int shown = (int) names.stream().takeWhile(name -> !name.startsWith(Limits.RESERVED_PREFIX)).count();
+        if (shown < names.size() && !request.prefix().startsWith(Limits.RESERVED_PREFIX)) {
+            byte[] pastReserved = RESERVED.clone();
+            pastReserved[RESERVED.length - 1]++;
+            names.subList(shown, names.size()).clear();
+            names.addAll(store.streams(request.shard(), tenantId, pastReserved, wanted - shown));
+        }
+        return names.stream().takeWhile(name -> name.startsWith(request.prefix())).toList();
+    }
+
+    private static byte[] later(byte[] one, byte[] other) {
+        return Arrays.compareUnsigned(one, other) >= 0 ? one : other;
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.hawser.node.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.ShardRange;
+import dev.hawser.api.StreamHead;
+import dev.hawser.client.Events;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.StreamList;
+import dev.hawser.directory.records.Access;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StreamListTest {
+    private static HttpCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = new HttpCluster(folder, 3, 8);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static void append(String tenant, List<String> streams) {
+        streams.stream().map(name -> cluster.nodes.admin().appendAsync(tenant, name, List.of(Events.json("", "1"))))
+                .toList().forEach(CompletableFuture::join);
+    }
+
+    @Test
+    void pagesOfAWideTenantLeaveNothingOutEvenIfOneShardHasMost() {
+        String key = cluster.tenant("wide", 8);
+        ShardRange shards = cluster.nodes.admin().locate("wide");
+        List<String> names = IntStream.range(1000, 3000).mapToObj(n -> "s" + n)
+                .filter(name -> name.endsWith("00") || shards.shardOf(name) == shards.first()).toList();
+        append("wide", names);
+        List<String> listed = new ArrayList<>();
+        for (String after = ""; after != null;) {
+            JsonNode page = cluster.get(2, key, "/v1/tenants/wide/streams?limit=70&after=" + after).json();
+            listed.addAll(page.get("streams").findValuesAsText("name"));
+            after = page.get("next").textValue();
+        }
+        assertEquals(names, listed);
+    }
+
+    @Test
+    void aListingShowsOnlyTheTenantsOwnStreamsWithThePrefix() {
+        String key = cluster.tenant("own", 2);
+        cluster.tenant("neighbour", 8);
+        append("neighbour", List.of("a/0", "a/3"));
+        append("own", List.of("!", "$hawser0", "a", "a/1", "a/2", "a/2", "b", "\ud83d\ude00", "\uff21"));
+        String cursor = cluster.get(1, key, "/v1/tenants/own/feed").text("cursor");
+        cluster.send(cluster.request(1, key, "/v1/tenants/own/positions/p")
+                .PUT(HttpRequest.BodyPublishers.ofString("{\"cursor\": \"" + cursor + "\"}")));
+
+        HawserClient client = cluster.nodes.admin().withKey(key);
+        assertEquals(List.of("!", "$hawser0", "a", "a/1", "a/2", "b", "\uff21", "\ud83d\ude00"),
+                client.streams("own", "", null, 100).streams().stream().map(StreamHead::name).toList());
+        assertEquals(new StreamList(List.of(new StreamHead("a/1", 1)), "a/1"), client.streams("own", "a/", "!", 1));
+        assertEquals(new StreamList(List.of(new StreamHead("a/2", 2)), null), client.streams("own", "a/", "a/1", 1));
+        assertEquals(List.of(new StreamHead("$hawser/position/p", 1)),
+                client.streams("own", "$hawser/", null, 9).streams());
+        assertEquals("403 forbidden", cluster.get(1, key, "/v1/tenants/neighbour/streams").problem());
+        assertEquals("403 forbidden",
+                cluster.get(1, cluster.key(Access.WRITE, "own"), "/v1/tenants/own/streams").problem());
+        assertEquals("400 bad_request",
+                cluster.get(1, key, "/v1/tenants/own/streams?prefix=" + "x".repeat(257)).problem());
+    }
+}
