@@ -1,7 +1,6 @@
 package dev.hawser.storage;
 
 import dev.hawser.protocol.Urgency;
-import dev.hawser.storage.disk.SerialTask;
 import java.io.IOException;
 
 /** Spaces out the steps of a store's background jobs. */
@@ -19,5 +18,5 @@ public interface Pacer {
      * Runs a step on this thread, and returns whether it did anything. If so, it runs {@code next}, on any thread, when
      * that job may take another.
      */
-    boolean run(Urgency urgency, SerialTask.Step step, Runnable next) throws IOException;
+    boolean run(Urgency urgency, Step step, Runnable next) throws IOException;
 }

@@ -1,16 +1,12 @@
 package dev.hawser.storage.disk;
 
+import dev.hawser.storage.Step;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs short steps on an executor, one at a time, for as long as there is work. */
 public final class SerialTask {
-    /** Does a bounded piece of work, and returns whether more is waiting. */
-    public interface Step {
-        boolean run() throws IOException;
-    }
-
     private final Executor executor;
     private final DiskState state;
     private final Step step;

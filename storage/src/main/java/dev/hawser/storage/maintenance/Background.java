@@ -2,6 +2,7 @@ package dev.hawser.storage.maintenance;
 
 import dev.hawser.protocol.Urgency;
 import dev.hawser.storage.Pacer;
+import dev.hawser.storage.Step;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.Indexer;
@@ -26,11 +27,11 @@ public final class Background {
 
     private static final class Job {
         final Supplier<Urgency> urgency;
-        final SerialTask.Step step;
+        final Step step;
         volatile boolean resting;
         boolean waitingForSpace;
 
-        Job(Supplier<Urgency> urgency, SerialTask.Step step) {
+        Job(Supplier<Urgency> urgency, Step step) {
             this.urgency = urgency;
             this.step = step;
         }
