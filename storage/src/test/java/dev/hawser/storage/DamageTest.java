@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has 200 committed entries over many segments and snapshots. Shard 1 has only a promise. */
 class DamageTest {
@@ -111,16 +113,23 @@ class DamageTest {
         assertEquals(VOTED.withBlank(true), node.recovered.get(0).hardState());
     }
 
-    @Test
-    void blankLastsUntilTheHardStateIsSavedAgainAndOldDamageIsNotCountedTwice() throws IOException {
+    /** The old damage may be mended by the last rebuild, or still be there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blankLastsUntilTheHardStateIsSavedAgainAndOldDamageIsNotCountedTwice(boolean mends) throws IOException {
         node.damage(batch(50));
         node.disk.delete(Manifest.FILE);
         for (int start = 0; start < 3; start++) {
             node.losePowerAndStart();
             assertBlank();
             assertEquals(49, lastIndex());
-            assertTrue(FolderScan.of(node.disk.copy().mount()).damage().stream().allMatch(FolderScan.Damage::known));
-            node.tick(2 * start);
+            if (mends) {
+                node.tick(start);
+            }
+            for (int tick = 0; !mends && tick < start; tick++) {
+                node.store.tick();
+                node.settle();
+            }
         }
         log.subList(49, 200).forEach(node.store::append);
         node.store.save(0, VOTED);
@@ -132,7 +141,8 @@ class DamageTest {
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
         assertIntact();
-        assertEquals(List.of(), FolderScan.of(node.disk.copy().mount()).damage());
+        assertEquals(mends ? List.of() : List.of(true),
+                FolderScan.of(node.disk.copy().mount()).damage().stream().map(FolderScan.Damage::known).toList());
 
         node.damage(batch(20));
         node.disk.delete(Manifest.FILE);

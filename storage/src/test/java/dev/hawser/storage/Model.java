@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -93,6 +94,11 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
                         && shard.hardState.equals(recovered.get(shard.number).hardState()));
     }
 
+    /** A start takes any batch of several entries of format 2 for a copied run. */
+    private static boolean maySpill(SealedBatch batch) {
+        return batch.first().body() instanceof EventBatch first && first.unsequenced().format() == BatchFormat.V2;
+    }
+
     void checkRecovered(Map<Integer, SavedReplica> recovered) {
         for (Shard shard : shards.values()) {
             SavedReplica saved = recovered.get(shard.number);
@@ -102,7 +108,7 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
             assertEquals(tail.size(), saved.tail().size());
             for (int i = 0; i < tail.size(); i++) {
                 List<Position> found = saved.tail().get(i);
-                boolean spilled = found.equals(List.of(tail.get(i).end()));
+                boolean spilled = maySpill(tail.get(i)) && found.equals(List.of(tail.get(i).end()));
                 assertTrue(spilled || found.equals(tail.get(i).entries().stream().map(Entry::position).toList()));
             }
             List<Position> controls = new ArrayList<>();

@@ -26,7 +26,8 @@ final class OneOrder extends Check {
     @Override
     public void opened(Boot boot, WatchedStore store) {
         store.shadows().forEach((shard, shadow) -> {
-            if (shadow.committed > 0 && history.isExcused(shadow.log.get(shadow.committed - 1))) {
+            if (shadow.committed > 0
+                    && history.isExcused(boot, shadow.log.get(shadow.committed - 1).entry.position())) {
                 return;
             }
             require(shadow.committed <= history.log(shard).size(),
@@ -66,7 +67,7 @@ final class OneOrder extends Check {
     public void stepped(Boot boot) {
         Position applied = boot.engine().directory().position();
         List<History.Fact> log = history.log(DIRECTORY);
-        require(applied.index() == 0 || history.isForged(applied)
+        require(applied.index() == 0 || history.isExcused(boot, applied)
                 || (applied.index() <= log.size()
                         && log.get((int) applied.index() - 1).entry.position().equals(applied)),
                 () -> boot + " has applied " + Words.of(applied) + ", which the directory never committed");

@@ -20,7 +20,6 @@ import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
-import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.Watcher;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public final class Recovery {
     private final Runnable vouch;
     private int probes;
 
-    /** {@code vouch} is run while a shard has a removed or misled member, without whom it cannot gather everyone. */
+    /** {@code vouch} is run while a shard needs everyone, and has a removed or misled member. */
     public Recovery(World world, Operator operator, Runnable vouch) {
         this.world = world;
         this.operator = operator;
@@ -137,8 +137,7 @@ public final class Recovery {
                 throw new Violation("progress", found);
             }
             List.copyOf(world.machines()).forEach(this::tend);
-            if (world.scheduler.now() >= vouchAt
-                    && (hasRemovedMember() || world.timesReached(Landmark.REPLICA_MISLED) > 0)) {
+            if (world.scheduler.now() >= vouchAt && (hasRemovedMember() || lacksAMajorityAfterAForgery())) {
                 vouchAt = world.scheduler.now() + VOUCH_AFTER;
                 vouch.run();
             }
@@ -166,6 +165,20 @@ public final class Recovery {
         Topology topology = world.history.directory().topology();
         return topology.nodes().stream()
                 .anyMatch(node -> node.removed() && !topology.hostedShards(node.id()).isEmpty());
+    }
+
+    /** A misled member must mend by itself unless so many others have restarted that, with it, they are half. */
+    private boolean lacksAMajorityAfterAForgery() {
+        return IntStream.range(0, world.shape.shards()).anyMatch(shard -> {
+            List<Boot> holders = world.network.running().stream().filter(boot -> boot.engine().replica(shard) != null
+                    && world.history.configuration(shard).voters().contains(boot.node())).toList();
+            Predicate<Boot> misled = boot -> world.history.isExcused(boot, replica(boot, shard).log().committed());
+            long counting = holders.stream().filter(misled.negate())
+                    .filter(boot -> replica(boot, shard).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED)
+                    .count();
+            return holders.stream().anyMatch(misled)
+                    && 2 * counting <= world.history.configuration(shard).voters().size();
+        });
     }
 
     private List<Boot> members(int shard) {

@@ -64,8 +64,8 @@ public final class History {
     private final List<List<Fact>> logs = new ArrayList<>();
     private final Map<List<String>, List<StoredEvent>> streams = new HashMap<>();
     private final Set<Hash> forgeries = new HashSet<>();
-    /** Forgeries that a replica cannot be blamed for committing, and the keys that each machine was shown with them. */
-    private final Set<Hash> excused = new HashSet<>();
+    /** Forgeries that each machine cannot be blamed for committing, and the keys that it was shown with them. */
+    private final Map<Machine, Set<Hash>> excused = new HashMap<>();
     private final Map<Machine, Set<Peer>> exposures = new HashMap<>();
     private Directory directory;
 
@@ -135,13 +135,14 @@ public final class History {
         tolerate(forged);
         if (!incomplete.isEmpty()) {
             // The acks of these keys also count for the forgeries before it.
-            excused.addAll(forgeries);
+            excused.computeIfAbsent(at, _ -> new HashSet<>()).addAll(forgeries);
             exposures.computeIfAbsent(at, _ -> new HashSet<>()).addAll(incomplete);
         }
     }
 
-    public boolean isExcused(Fact fact) {
-        return !excused.isEmpty() && excused.contains(fact.entry.hash());
+    /** No other machine may take a forgery from the one that was misled. */
+    public boolean isExcused(Boot boot, Position position) {
+        return excused.getOrDefault(boot.machine, Set.of()).contains(position.hash());
     }
 
     /** Whether the process has yet to hear that such a key is retired. Nothing is promised of its answers until then. */
@@ -154,7 +155,7 @@ public final class History {
         return isForged(fact.entry.position());
     }
 
-    public boolean isForged(Position position) {
+    private boolean isForged(Position position) {
         return forgeries.contains(position.hash());
     }
 
@@ -190,7 +191,7 @@ public final class History {
     /** Records that a replica has committed {@code log} through {@code index}. */
     void commit(Boot boot, List<Fact> log, int index) {
         Fact last = log.get(index - 1);
-        if (isExcused(last)) {
+        if (isExcused(boot, last.entry.position())) {
             boot.machine.markBehind();
             world.reach(Landmark.REPLICA_MISLED, boot);
             return;

@@ -99,15 +99,16 @@ class MisledReplicaTest {
         });
     }
 
-    @Test
-    void theMembersThatReplacedTheRemovedOnesGiveTheProof() {
+    /** A's own entries are under the stolen key, which E rightly accuses if they arrive before the news. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theMembersThatReplacedTheRemovedOnesGiveTheProof(boolean mayAccuse) {
         Stage.play(7, 1, s -> {
             String token = s.commit().token();
             s.settle();
             List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
             s.isolate(s.e);
-            // A's own entries are under the stolen key, which E would rightly accuse if they arrived before the news.
-            s.dam((from, to, _) -> from.node() == s.a.node && to == s.e.node);
+            s.dam((from, to, _) -> !mayAccuse && from.node() == s.a.node && to == s.e.node);
             for (Machine gone : List.of(s.b, s.a)) {
                 s.operator.order(Change.RemoveNode.byForce(gone.node));
                 s.until("its shards have moved", () -> s.world.history.directory().hostedShards(gone.node).isEmpty());
@@ -115,7 +116,13 @@ class MisledReplicaTest {
                     forgeAtE(s, 20, stolen);
                 }
             }
-            assertMendsItself(s, token);
+            if (mayAccuse) {
+                s.network.heal();
+                s.settle();
+                assertEquals(s.read(s.c, null).events(), s.read(s.e, token).events());
+            } else {
+                assertMendsItself(s, token);
+            }
         });
     }
 

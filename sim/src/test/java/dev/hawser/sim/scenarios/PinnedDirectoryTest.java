@@ -96,7 +96,8 @@ class PinnedDirectoryTest {
             s.operator.revokeCredential(s.key);
             s.until("it is revoked", s.operator::isIdle);
             Message.Deltas lie = falseHistory(s, s.e.boot().engine().directory().position(), 60, stolen);
-            lie.deltas().forEach(delta -> s.world.history.tolerate(delta.entries().getFirst()));
+            lie.deltas().forEach(delta -> s.world.history.tolerate(delta.entries().getFirst(), s.e,
+                    stolen.stream().map(Stage::peer).toList()));
             s.network.deliver(Stage.peer(stolen.getFirst()), s.e.boot(), s.forger.frame(lie));
             s.run(SECOND);
             assertEquals(lie.deltas().getLast().checkpoint().body().position(),
