@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** One direction of a proxied connection. What it holds back it delivers late, as TCP does after lost packets. */
 final class Pipe {
     private static final int CHUNK_BYTES = 1 << 16;
+    /** There can be thousands of these connections. */
+    private static final int CLIENT_CHUNK_BYTES = 8 << 10;
     private static final int MOST_HELD_BYTES = 32 << 20;
     private static final int TLS_HEADER_BYTES = 5;
     private static final Duration POLL = Duration.ofMillis(5);
@@ -52,9 +54,8 @@ final class Pipe {
     }
 
     /**
-     * Virtual threads queue behind all of the load's, for seconds on a busy machine. Nodes would take that for a network
-     * that has failed everywhere, so peers' connections have threads that the kernel schedules. Clients' come and go
-     * too fast for that.
+     * Peers' connections have threads that the kernel schedules, so that no heartbeat queues behind clients' traffic.
+     * Clients' come and go too fast for that.
      */
     static Thread start(boolean prompt, Runnable task) {
         return (prompt ? Thread.ofPlatform().daemon().name("torture-proxy") : Thread.ofVirtual()).start(task);
@@ -100,7 +101,7 @@ final class Pipe {
     }
 
     private void fill(ToLongFunction<Pipe> delayNanos) {
-        byte[] buffer = new byte[CHUNK_BYTES];
+        byte[] buffer = new byte[betweenPeers ? CHUNK_BYTES : CLIENT_CHUNK_BYTES];
         try {
             InputStream in = source.getInputStream();
             for (int count; (count = in.read(buffer)) > 0 && !sink.isClosed();) {

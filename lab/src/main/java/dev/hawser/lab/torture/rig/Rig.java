@@ -51,7 +51,7 @@ public final class Rig implements Closeable {
             throws IOException, InterruptedException {
         int room = nodes + SPARE_NODES;
         folder = Files.createDirectories(dir.resolve("rig"));
-        network = new Network(room * Ports.PER_NODE);
+        network = new Network(room);
         spec = ClusterSpec.of(nodes, shards, basePort == 0 ? Ports.freeBase(2 * room) : basePort)
                 .withSetsPerNode(SETS_PER_NODE)
                 .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s"));

@@ -20,7 +20,7 @@ class NetworkTest {
     @Test
     void aOneWayCutHoldsAndCountsOnlyThatCallersRecords() throws IOException, InterruptedException {
         int base = Ports.freeBase(6);
-        try (Network network = new Network(3 * Ports.PER_NODE);
+        try (Network network = new Network(3);
                 ServerSocket node1 = new ServerSocket(base, 5, InetAddress.getLoopbackAddress())) {
             for (int node = 1; node <= 3; node++) {
                 network.add(node, base + (node - 1) * Ports.PER_NODE);
