@@ -54,6 +54,12 @@ final class ElectionTimer {
                 && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
 
+    /** Whether the leader may be as well as ever, since this node could hear nobody. It then backs no candidate. */
+    boolean awaitsLeader() {
+        return host.peers().wasCutOff() && replica.leader() != 0 && replica.leader() != host.self() && !resigned
+                && !dismissed;
+    }
+
     void heardLeader() {
         heardAt = host.now();
         campaign = null;
@@ -106,7 +112,7 @@ final class ElectionTimer {
         if (led) {
             return false;
         }
-        if (!couldWin()) {
+        if (awaitsLeader() || !couldWin()) {
             waiting = false;
             return false;
         }
@@ -131,7 +137,7 @@ final class ElectionTimer {
             replica.observer.changed();
         }
         Message.VoteRequest voteRequest = deferred;
-        if (!now && voteRequest != null) {
+        if (!now && voteRequest != null && !awaitsLeader()) {
             deferred = null;
             if (host.now() - deferredAt < host.timing().retry()) {
                 Voter.onVoteRequest(replica, voteRequest);

@@ -34,8 +34,10 @@ final class Leader implements Role {
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
     private Position head;
-    /** Whether it is recovered, and has committed all that came before its term. */
+    /** Whether it is recovered, and has committed all that came before its term, and all through {@link #inDoubt}. */
     private boolean ready;
+    /** Its last entry when it last had no majority. Callers were told "unknown", so their retries must find it. */
+    private long inDoubt;
     /** Whether the configuration is part of the way through a move. */
     private boolean changing;
     private boolean configurationDue = true;
@@ -203,7 +205,7 @@ final class Leader implements Role {
     }
 
     private void becomeReady() {
-        if (!ready && log.committed().term() == replica.term()) {
+        if (!ready && isLed() && log.committed().term() == replica.term() && log.committedIndex() >= inDoubt) {
             // A leader that a majority elected before it had itself recovered has yet to seat itself.
             reviewConfiguration();
             if (replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED) {
@@ -220,14 +222,23 @@ final class Leader implements Role {
 
     @Override
     public boolean isLed() {
-        return true;
+        return !stepDown.isWaiting();
     }
 
     @Override
     public boolean tick() {
+        boolean led = isLed();
         if (stepDown.isOver()) {
             resign(0);
             return true;
+        }
+        if (led != isLed()) {
+            ready = false;
+            inDoubt = head.index();
+            replica.observer.changed();
+        }
+        if (!isLed()) {
+            return false;
         }
         for (Progress progress : progresses) {
             progress.tick();

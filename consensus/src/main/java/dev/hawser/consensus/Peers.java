@@ -5,6 +5,9 @@ public interface Peers {
     /** Whether each of the two nodes hears the other. */
     boolean reachable(int node);
 
+    /** Whether this node has just lost all its peers at once, or is finding them again. The network may have paused. */
+    boolean wasCutOff();
+
     /** Not down: reachable, with a working disk and event loop. */
     boolean healthy(int node);
 

@@ -3,13 +3,18 @@ package dev.hawser.consensus;
 import dev.hawser.protocol.quorum.Incarnation;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a leader must go at once: it has lost its quorum, or it is down and a majority is not. */
+/**
+ * Decides when a leader must go: it has lost its quorum, or it is down and a majority is not. It first waits out a short
+ * silence, in which it does nothing. Staying holds up no successor, and a pause of the network then elects nobody.
+ */
 final class StepDown {
     private final Replica replica;
     private final Leader leader;
     private final Host host;
     private final long electedAt;
     private long quorateAt;
+    private boolean waiting;
+    private long waitingSince;
 
     StepDown(Replica replica, Leader leader) {
         this.replica = replica;
@@ -20,8 +25,14 @@ final class StepDown {
     }
 
     boolean isOver() {
-        boolean lostMajority = !hasQuorum();
+        if (waiting == replica.reachesMajority()) {
+            waiting = !waiting;
+            waitingSince = host.now();
+        }
         Peers peers = host.peers();
+        // Peers fall silent, and return, a heartbeat apart.
+        long patience = peers.wasCutOff() ? host.timing().patience() : host.timing().retry();
+        boolean lostMajority = waiting ? host.now() - waitingSince > patience : !hasQuorum();
         boolean over = lostMajority || (!peers.healthy(host.self()) && replica.quorum().isMajority(peers::healthy));
         if (over) {
             host.elections().resigned(replica.shard, lostMajority);
@@ -29,13 +40,15 @@ final class StepDown {
         return over;
     }
 
+    /** Whether no majority could be reached at the last tick. */
+    boolean isWaiting() {
+        return waiting;
+    }
+
     /** Check-quorum. A restarted member still counts if everyone is here, since admitting it will then commit. */
     private boolean hasQuorum() {
         Peers peers = host.peers();
         Quorum quorum = replica.quorum();
-        if (!quorum.isMajority(peers::reachable)) {
-            return false;
-        }
         if (quorum.confirms(this::reachableIncarnation, peers)) {
             quorateAt = host.now();
         }

@@ -56,6 +56,8 @@ public final class FailureDetector {
     private volatile long directoryVersion;
     private long viewedAt;
     private long heartbeatsStaleUntil;
+    private long cutOffUntil;
+    private boolean hadPeers;
     private long pausedNanos;
     private long changes;
     private boolean congestion;
@@ -70,6 +72,7 @@ public final class FailureDetector {
         viewedAwakeAt = loop.platform.awakeNanos();
         pausedNanos = loop.platform.nanos() - viewedAwakeAt;
         heartbeatsStaleUntil = viewedAt;
+        cutOffUntil = viewedAt;
         selfCheck = new SelfCheck(loop);
         clientAccess = new ClientAccess(loop.self());
         own = new Heartbeat(boot, Condition.AT_START, 0, true, ProbeResult.NONE, 0, 0, 0, null,
@@ -198,6 +201,11 @@ public final class FailureDetector {
         }
         anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > patience(last) * 3 / 4);
         noteStaleness(recent);
+        if (recent.stream().anyMatch(last -> last.heartbeat.hearsYou())) {
+            hadPeers = true;
+        } else if (hadPeers) {
+            cutOffUntil = loop.now() + loop.settings.failureNanos();
+        }
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
         clientAccess.review(heartbeats);
         Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
@@ -287,6 +295,11 @@ public final class FailureDetector {
     public boolean reachable(int node) {
         Heartbeat heartbeat = of(node);
         return heartbeat != null && heartbeat.hearsYou();
+    }
+
+    /** Whether this node has lately reached no peer at all. It lasts long enough for all to be heard again. */
+    public boolean wasCutOff() {
+        return cutOffUntil - loop.now() > 0;
     }
 
     /** The verdict on a node, this one included, as seen from here. */

@@ -153,8 +153,8 @@ public final class HostedShard implements Observer {
         if (!dropped) {
             answering = mayAnswer();
             ledBy = otherLeader();
-            if (leading != replica.leads()) {
-                leading = replica.leads();
+            if (leading != (replica.leads() && replica.isLed())) {
+                leading = !leading;
                 set.leadershipChanged(id, leading);
             }
             if (answering) {

@@ -281,6 +281,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean wasCutOff() {
+        return failureDetector.wasCutOff();
+    }
+
+    @Override
     public boolean healthy(int node) {
         return failureDetector.healthy(node);
     }

@@ -313,14 +313,15 @@ public final class Appends implements HostedShard.Listener {
     @Override
     public void onChange() {
         onCommit();
-        if (shard.isDropped() || !shard.replica.leads() || writtenThisTerm() == null) {
+        if (shard.isDropped() || !shard.replica.leads() || !shard.replica.isLed() || writtenThisTerm() == null) {
             while (!proposed.isEmpty()) {
                 PendingAppend append = release();
                 if (append.tenant != null) {
                     set.fairQueue.abandoned(append.tenant, lane, append.bytes);
                 }
                 append.refuse(ErrorCode.OUTCOME_UNKNOWN,
-                        "the leader changed before the append was confirmed; retry it with the same event ids");
+                        "the leader lost its majority or its place before the append was confirmed; retry it with the same"
+                                + " event ids");
             }
         }
         if (!parked.isEmpty()) {
