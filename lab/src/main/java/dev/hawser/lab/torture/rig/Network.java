@@ -8,13 +8,15 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * TCP proxies in front of every port of every node. They are a process of their own ({@link Proxies}), because each pause
- * of the load's collector would otherwise cut every link: a fault that no history records.
+ * TCP proxies in front of every port of every node. They run apart from the load ({@link Proxies}), because each pause of
+ * its collector would cut every link: a fault that no history records. For the same reason those of the peer ports, which
+ * make almost no garbage, run apart from those that clients' connections churn.
  *
  * <p>A node has one address for all its peers, yet a partition must know who is calling. So nodes advertise
  * {@code localhost}, and each node's JVM has a hosts file that maps that name to a loopback address of its own. The
@@ -30,15 +32,19 @@ public final class Network implements Closeable {
     static final String HOST = "localhost";
 
     private final int nodes;
-    private final Process proxies;
+    private final List<Process> proxies;
 
     /** For node ids up to {@code nodes}. The proxies listen just above those nodes' own ports. */
     Network(int nodes) throws IOException {
         this.nodes = nodes;
-        proxies = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC", "-Xmn32m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xlog:disable", "-cp",
-                System.getProperty("java.class.path"), Proxies.class.getName(), String.valueOf(nodes))
-                .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        proxies = List.of(start(true), start(false));
+    }
+
+    private Process start(boolean forPeers) throws IOException {
+        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC", "-Xmn128m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xlog:disable", "-cp",
+                System.getProperty("java.class.path"), Proxies.class.getName(), String.valueOf(nodes),
+                String.valueOf(forPeers)).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     }
 
     static String addressSeenBy(int caller) {
@@ -104,21 +110,25 @@ public final class Network implements Closeable {
         }
     }
 
+    /** Returns the sum of the answers. */
     private synchronized long ask(Order order, long... numbers) throws IOException {
-        proxies.outputWriter(StandardCharsets.UTF_8)
-                .append(Arrays.stream(numbers).mapToObj(number -> " " + number)
-                        .collect(Collectors.joining("", order.name(), "\n")))
-                .flush();
-        String answer = proxies.inputReader(StandardCharsets.UTF_8).readLine();
-        if (answer == null || !answer.matches("[0-9]+")) {
-            throw new IOException(answer == null ? "the proxies have stopped" : "the proxies failed: " + answer);
+        String line = Arrays.stream(numbers).mapToObj(number -> " " + number)
+                .collect(Collectors.joining("", order.name(), "\n"));
+        long sum = 0;
+        for (Process process : proxies) {
+            process.outputWriter(StandardCharsets.UTF_8).append(line).flush();
+            String answer = process.inputReader(StandardCharsets.UTF_8).readLine();
+            if (answer == null || !answer.matches("[0-9]+")) {
+                throw new IOException(answer == null ? "the proxies have stopped" : "the proxies failed: " + answer);
+            }
+            sum += Long.parseLong(answer);
         }
-        return Long.parseLong(answer);
+        return sum;
     }
 
     /** Returns once the ports are free. */
     @Override
     public void close() {
-        proxies.destroyForcibly().onExit().join();
+        proxies.forEach(process -> process.destroyForcibly().onExit().join());
     }
 }

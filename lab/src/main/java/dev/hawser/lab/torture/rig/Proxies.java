@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The process that carries a {@link Network}. It takes one order a line, and ends with its input. */
+/** A process that carries either a {@link Network}'s peer ports or its others. It takes one order a line, and ends with its input. */
 final class Proxies implements Closeable {
     /** On its line, each is followed by the arguments of the {@link Network} method that sends it. */
     enum Order {
@@ -41,19 +41,21 @@ final class Proxies implements Closeable {
     private final Set<Integer> blockedPorts = ConcurrentHashMap.newKeySet();
     private final int portOffset;
     private final int nodes;
+    private final boolean forPeers;
     /** In nanoseconds: a row for each sender, from node 1 on. Empty if there are none. */
     private volatile long[] delays = {};
     private volatile long weatherSparesAfter = Long.MAX_VALUE;
 
-    private Proxies(int nodes) {
+    private Proxies(int nodes, boolean forPeers) {
+        this.forPeers = forPeers;
         this.nodes = nodes;
         portOffset = nodes * Ports.PER_NODE;
     }
 
-    /** The argument is the highest node id. Each order is answered with a number, or with why it failed. */
+    /** Takes the highest node id, and whether it is for peers. Each order is answered with a number, or with why it failed. */
     public static void main(String[] args) throws IOException {
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        try (Proxies proxies = new Proxies(Integer.parseInt(args[0]))) {
+        try (Proxies proxies = new Proxies(Integer.parseInt(args[0]), Boolean.parseBoolean(args[1]))) {
             for (String line; (line = in.readLine()) != null;) {
                 String[] words = line.split(" ", -1);
                 try {
@@ -103,6 +105,9 @@ final class Proxies implements Closeable {
     }
 
     private void listen(int caller, int node, int firstPort, int port) throws IOException {
+        if (forPeers != (port == PEER)) {
+            return;
+        }
         ServerSocket socket = new ServerSocket(firstPort + port + portOffset, BACKLOG,
                 InetAddress.ofLiteral(Network.addressSeenBy(caller)));
         listeners.add(new Listener(caller, node, socket));
