@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Settings;
+import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -69,6 +72,47 @@ class HealthTest {
                 assertInstanceOf(Reply.Appended.class, s.await(append));
                 s.run(3 * SECOND);
             }
+            assertEquals(before, terms(s));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 900, 1500})
+    void aPauseOfTheNetworkMovesNoShard(int millis) {
+        Stage.play(5, SHARDS, s -> {
+            s.run(5 * SECOND);
+            long before = terms(s);
+            for (int round = 0; round < 3; round++) {
+                s.network.silence(s.nodes, s.nodes);
+                s.run(millis * MILLI);
+                s.network.heal();
+                s.run(3 * SECOND);
+            }
+            s.commit(s.a);
+            assertEquals(before, terms(s));
+        });
+    }
+
+    @Test
+    void aLeaderThatWaitsOutASilenceRefusesAndThenFindsTheRetry() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            long before = terms(s);
+            Request.Append append = s.newAppend();
+            Stage.Dam entries = s.dam((from, _, message) -> from.equals(s.a.boot())
+                    && (message instanceof Message.Entries || message instanceof Message.Append));
+            s.network.silence(s.nodes, s.nodes);
+            Call first = s.send(s.a, append);
+            s.run(700 * MILLI);
+            Stage.assertRefused(s.await(first), ErrorCode.OUTCOME_UNKNOWN);
+            Stage.assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE);
+
+            s.network.heal();
+            s.until("A has its majority", () -> s.replica(s.a).isLed());
+            Call retry = s.send(s.a, append);
+            s.run(200 * MILLI);
+            entries.remove();
+            assertTrue(assertInstanceOf(Reply.Appended.class, s.await(retry)).duplicate());
             assertEquals(before, terms(s));
         });
     }
