@@ -4,8 +4,9 @@ import dev.hawser.protocol.quorum.Incarnation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a leader must go: it has lost its quorum, or it is down and a majority is not. It first waits out a short
- * silence, in which it does nothing. Staying holds up no successor, and a pause of the network then elects nobody.
+ * Decides when a leader must go: it has lost its quorum, or it is down and a majority is not. One that hears nobody at
+ * all first waits a little, and does nothing meanwhile. That holds up no successor, and a pause of the network then
+ * elects nobody.
  */
 final class StepDown {
     private final Replica replica;
@@ -30,9 +31,9 @@ final class StepDown {
             waitingSince = host.now();
         }
         Peers peers = host.peers();
-        // Peers fall silent, and return, a heartbeat apart.
-        long patience = peers.wasCutOff() ? host.timing().patience() : host.timing().retry();
-        boolean lostMajority = waiting ? host.now() - waitingSince > patience : !hasQuorum();
+        boolean lostMajority = waiting
+                ? !peers.wasCutOff() || host.now() - waitingSince > host.timing().patience()
+                : !hasQuorum();
         boolean over = lostMajority || (!peers.healthy(host.self()) && replica.quorum().isMajority(peers::healthy));
         if (over) {
             host.elections().resigned(replica.shard, lostMajority);

@@ -201,7 +201,8 @@ public final class FailureDetector {
         }
         anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > patience(last) * 3 / 4);
         noteStaleness(recent);
-        if (recent.stream().anyMatch(last -> last.heartbeat.hearsYou())) {
+        // Peers that fall silent together are given up a heartbeat apart, so the last must not pass for company.
+        if (recent.stream().anyMatch(last -> last.heartbeat.hearsYou() && awake - last.awakeAt < patience(last) / 2)) {
             hadPeers = true;
         } else if (hadPeers) {
             cutOffUntil = loop.now() + loop.settings.failureNanos();

@@ -72,7 +72,7 @@ class StrainTest {
     void aNodeRunsAtMost256ElectionsAtOnce() {
         Stage.play(1, Shape.plain(5, 5, 400), s -> {
             s.nodes.forEach(s::isolate);
-            s.run(2 * SECOND);
+            s.run(4 * SECOND);
             Stage.Dam voteRequests = s.dam((_, _, message) -> message instanceof Message.VoteRequest);
             s.network.heal();
             s.until("the campaigns start", () -> !voteRequests.held.isEmpty());
