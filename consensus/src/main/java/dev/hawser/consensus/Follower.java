@@ -234,11 +234,20 @@ final class Follower implements Role {
         if (!log.canCutAfter(before)) {
             return Rejection.CONFLICT;
         }
-        if (batches.getLast().last().term() <= log.lastTerm()) {
+        if (batches.getLast().last().term() <= log.lastTerm() && !isForged(batch.first())) {
             askResend(before);
             return Rejection.CONFLICT;
         }
         return null;
+    }
+
+    /**
+     * Whether the tail that this entry would replace is a retired key's second history of one term. The true one may go on
+     * in that term for longer than any message can hold.
+     */
+    private boolean isForged(Entry replacement) {
+        Position mine = log.position(replacement.index());
+        return mine != null && mine.term() == replacement.term() && endsInARetiredKey();
     }
 
     /** The leader asks where this log ends, having sent everything through {@code sent}. */

@@ -20,6 +20,7 @@ import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,27 @@ class MisledReplicaTest {
     @ValueSource(ints = {1, 20})
     void aForgedCommitIsDroppedAndTheLeaderIsNotBlamed(int entries) {
         Stage.play(s -> assertMendsItself(s, misleadAfterTwoRotations(s, entries)));
+    }
+
+    /** No one message can reach from the forgery to the next term. */
+    @Test
+    void aForgedTailGivesWayThoughItsTermWentOnForLongAndHasEnded() {
+        Stage.play(1, Shape.plain(5, 5, 1), s -> {
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer());
+            s.isolate(s.e);
+            s.rotate(s.a);
+            forgeAtE(s, 3, stolen);
+            for (int i = 0; i < 16; i++) {
+                assertInstanceOf(Reply.Appended.class, s.ask(s.a, s.newAppend(Request.Append.ANY_VERSION, 900_000)));
+            }
+            s.a.kill();
+            String token = s.commit(s.leader(List.of(s.b, s.c, s.d))).token();
+            s.network.heal();
+            s.within(3 * SECOND, "E has the true log", () -> s.last(s.e).equals(s.last(s.b)));
+            s.read(s.e, token);
+            s.a.start();
+        });
     }
 
     @Test
