@@ -57,7 +57,7 @@ public final class Simulation {
     /** One in so many of those has a {@link Takeover}. */
     private static final int TAKEOVER_SHARE = 7;
     /** Of each ten seeds, this one has a {@link Thief}. */
-    private static final int THIEFS_SEED = 9;
+    static final int THIEFS_SEED = 9;
     /** None of these loses a disk or ends a partition: the thief's victim is the member that cannot be counted on. */
     private static final List<Fault> WITH_A_THIEF = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.LAG,
             Fault.LINK_RESET, Fault.MESSAGE_LOSS, Fault.DIRECTORY_DELAY, Fault.ADD_TENANT);

@@ -20,9 +20,10 @@ class SimulationTest {
 
     @Test
     void aFixedSetOfSeedsKeepsEveryPromiseAndReachesEveryRarePath() {
-        // Few seeds have real clients, and a liar reaches them in one of four, so those go on for twice as far.
+        // Few seeds have real clients or a thief, and a lie succeeds in one of three or four, so those go twice as far.
         List<Simulation.Result> results = IntStream.rangeClosed(1, 2 * SEEDS).parallel()
-                .filter(seed -> seed <= SEEDS || seed % Simulation.CLIENT_SHARE == 0)
+                .filter(seed -> seed <= SEEDS || seed % Simulation.CLIENT_SHARE == 0
+                        || seed % Simulation.CLIENT_SHARE == Simulation.THIEFS_SEED)
                 .mapToObj(seed -> Simulation.run(seed, null)).toList();
         Set<Landmark> missed = EnumSet.allOf(Landmark.class);
         for (Simulation.Result result : results) {
