@@ -39,6 +39,11 @@ public final class Reports {
         return DirectoryRecord.decode(record) instanceof DirectoryRecord.Settled;
     }
 
+    /** The node that reports a new key, or 0 for any other record. It checks nothing. */
+    public static int nodeWithNewKey(byte[] record) {
+        return DirectoryRecord.decode(record) instanceof DirectoryRecord.KeyInUse(Seal seal) ? seal.node() : 0;
+    }
+
     /** Equal for two reports that say the same thing, however their evidence differs. It checks nothing. */
     public static List<Integer> subjectOf(byte[] record) {
         return switch (DirectoryRecord.decode(record)) {

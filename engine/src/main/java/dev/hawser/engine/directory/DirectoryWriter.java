@@ -49,6 +49,7 @@ public final class DirectoryWriter {
     private final DirectorySync sync;
     private final ReportRoutes routes;
     private final Endorsements endorsements;
+    private final KeyReports keyReports;
     private final List<byte[]> reports = new ArrayList<>();
     private final List<Submitted> unapplied = new ArrayList<>();
     private final Map<Integer, Integer> reportsThisSecond = new HashMap<>();
@@ -66,6 +67,7 @@ public final class DirectoryWriter {
         this.sync = sync;
         routes = new ReportRoutes(loop, shards);
         endorsements = new Endorsements(loop.directory);
+        keyReports = new KeyReports(loop);
         reportsAppendedAt = loop.now() - settlingNanos();
     }
 
@@ -130,8 +132,13 @@ public final class DirectoryWriter {
             // Clients wait for it before they use a new tenant or node, so it does not wait for company.
             append(List.of(certificate), _ -> {});
         } else if (isNew(report)) {
-            reports.add(report);
-            onlyMovesWait &= Reports.isSettled(report);
+            int rekeyed = Reports.nodeWithNewKey(report);
+            if (rekeyed != 0) {
+                keyReports.add(rekeyed, report);
+            } else {
+                reports.add(report);
+                onlyMovesWait &= Reports.isSettled(report);
+            }
         }
         if (reports.size() == MAX_WAITING_REPORTS) {
             appendReports();
@@ -238,6 +245,10 @@ public final class DirectoryWriter {
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
         appendFirstOrders();
+        List<byte[]> newKeys = keyReports.takeDue(MAX_WAITING_REPORTS);
+        if (!newKeys.isEmpty()) {
+            append(newKeys, _ -> {});
+        }
         long gather = onlyMovesWait ? settlingNanos() : loop.timeouts.retry();
         if (!reports.isEmpty() && loop.now() - reportsAppendedAt >= gather) {
             appendReports();

@@ -24,6 +24,14 @@ public record Timeouts(long failure) {
         return failure * 3;
     }
 
+    /**
+     * How long the slowest are waited for, where going on without them costs work for every shard. Any shorter, and a busy
+     * cluster would add that work just when it is late.
+     */
+    public long stragglers() {
+        return failure * 5;
+    }
+
     /** How long a replica has to reach the entry that a read's token names. */
     public long tokenWait() {
         return failure * 2;

@@ -104,7 +104,7 @@ final class LogAudit {
         if (open != null && log.committed().index() > open.last.index()) {
             // No retired key had a part in that commit, and its hash covers all before it.
             close(open);
-        } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.retry()) {
+        } else if (open != null && loop.now() - open.comparedAt > loop.timeouts.stragglers()) {
             open.comparedAt = loop.now();
             askToConfirm(open);
             open.rivals.forEach((node, rival) -> ask(open, node, rival, this::startAgain));
