@@ -12,6 +12,8 @@ import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Seen;
 import dev.hawser.lab.torture.history.StreamName;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -107,11 +109,24 @@ final class FeedReader {
 
     private void follow() {
         try (Follower follower = feeds.follow(source.scope(), cursor())) {
+            Instant claimed = null;
             while (!stopped) {
                 long start = caller.recorder.now();
                 record(start, follower.next(PAUSE));
+                Instant currentAt = follower.currentAt();
+                if (currentAt != null && !currentAt.equals(claimed)) {
+                    claimed = currentAt;
+                    recordCurrent(currentAt);
+                }
             }
         }
+    }
+
+    /** A follower that was current at some time says what a last page would that was asked for then. */
+    private void recordCurrent(Instant at) {
+        long start = caller.recorder.now() - ChronoUnit.MICROS.between(at, Instant.now());
+        caller.recorder.add(
+                new Line.Feed(caller.ended(start, Call.Via.CLIENT, 0, null), name, source.checked(), List.of(), true));
     }
 
     private FeedBatch record(long start, FeedBatch batch) {

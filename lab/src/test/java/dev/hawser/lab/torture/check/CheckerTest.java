@@ -229,6 +229,9 @@ class CheckerTest {
             bad("a removed node acknowledges", Rule.REMOVED_ANSWERED, fence(Line.Fence.Kind.REMOVED, 5),
                     acked(10, "a", 1)),
             bad("a retired key seals", Rule.RETIRED_KEY, new Line.LateSeal(1, 0, 9, 2, 1, 2)),
+            bad("an append fails during a move", Rule.DISTURBED, fault(5, "move"), givenUp(10)),
+            good("the same with a crash", fault(5, "move", "kill"), givenUp(10)),
+            good("the same when a crash comes before it ends", fault(5, "move"), givenUp(10), fault(12, "kill")),
             bad("no recovery", Rule.STUCK, new Line.Stuck(10, "shard 3 has no leader")));
 
     @TestFactory
@@ -338,6 +341,15 @@ class CheckerTest {
 
     private static Line failed(long at, String letters, String code) {
         return new Line.Append(call(at, code), S, ANY, items(letters), 0, false, 0, null);
+    }
+
+    private static Line givenUp(long at) {
+        return new Line.Append(new Call(1, at, at + 5, Call.Via.CLIENT, 0, "unavailable", null), S, ANY, items("a"), 0,
+                false, 0, null);
+    }
+
+    private static Line fault(long at, String... kinds) {
+        return new Line.Fault(at, at + 6, List.of(kinds), "");
     }
 
     private static Line conflict(long at, String letters, long expected, long current) {
