@@ -81,3 +81,62 @@ emptied and old disks on the five machines.
 **Planted bugs,** at 91862580: 87 of the 92 were run, and all were caught. `believe-an-unsigned-map` and `lease-from-the-reply` were caught
 by an exception and not by a named check. Not run: `skip-the-survey-after-idleness`, `trust-a-comparison`, `unknown-is-a-failure`,
 `vote-for-a-shorter-log` and `wait-for-a-longer-history`.
+
+## After retirements, mending and copying in runs
+
+A model that wrote none of the code checked what had changed since 48d06e0. Each run had new seeds, was made once, and had its VMs to itself.
+
+### Promises that had no check
+
+| Promise | Check now |
+|---|---|
+| Until the level rises, nodes use nothing that the release before cannot read | `WayBack`, in the simulator. It sees kinds of messages, fences and pins, not new fields or files: only a real upgrade tests those. |
+| A follower has returned all that was committed before `currentAt()` | Torture records each such claim as a feed's end. |
+| No copy makes an append fail | Torture fails if the client gives up while only a move, drain, addition or rotation is under way. `overloaded` is not counted. |
+
+Still unchecked by any history: that no backlog delays a heartbeat, which only scripts test, and a neighbour's share under a flood, which torture
+requires only within 60 s. On separate machines the record does not say who was cut off, so a minority's answers are judged by the other rules alone.
+
+### Commit 652e4e72
+
+**No rule of safety was broken.**
+
+| Run | Seeds | Result |
+|---|---|---|
+| Torture on 8 cores: `crashes`, `quick`, and five runs of 200 s | 811002801 to 03, 811002901 and 02, 811003001 and 02 | Passed: 142 faults, 792,664 appends acknowledged, 897 lies |
+| `frames-in-flight` on 8 cores | 811002751 | Held 7,147 of its 50,000 records, so it tested nothing |
+| Simulator: 4,000 plain, 2,000 with clients, 2,000 with a thief, 1,000 hostile | each from 811027100000 | Passed |
+| Simulator: 800 with a thief | from 812000000 | 812000321 stalls a shard for good, below |
+| Five one-core machines, 500 appends a second | 811001 | Passed: 230,747 acknowledged |
+| The upgrade, on five two-core machines, 400 a second from each release's client | 811002, 811003 | Passed: 387,325 acknowledged |
+
+The five machines lost power singly, as a majority and three times all together, once with an emptied and an old disk. They also had an emptied disk and
+an old one alone, three pauses, a partition, three rotations and a removal. The client gave up on appends only around the four outages of a majority,
+and writes were back 7 to 9 s after the processes were started.
+
+The upgrade began with a cluster that 48d06e0 had founded. While releases were mixed it had a power cut of two, a partition between old and new, a rotation, a blackout with
+an emptied new node, pauses, and an emptied old node. `cluster upgrade` was refused then. All nodes went back to 48d06e0, rotated their keys, and came forward again. After
+`cluster upgrade` came a rotation, and a blackout with an emptied and an old disk. Only the blackouts cost appends: writes were back after 16 s at level 1, and after 10 s at level 2.
+Afterwards all ten disks verified, with equal counts of events among each cluster's members.
+
+| Found | |
+|---|---|
+| Seed 812000321 | All three members are up. Both followers have filled their ration with entries of a past term, and cannot take the entry that would commit them. It is the documented gap of a long backlog, and raises its alarm. |
+| 48d06e0, started after the rise, complains of `directory-position` | The manual said that it names both levels. It now says both, and to leave that line. |
+| A flood in a run's first seconds fails its neighbours' appends | 145 failed, against 43 with 48d06e0 on the same seed, and none in the later floods of either. All JVMs are cold then, and share 8 cores. |
+| A partition in those seconds stalls a shard for 4.6 s | 2.0 s with 48d06e0. In the 17 later ones the slowest append took 1.2 s, against 0.9 s. One run of each. |
+
+### Tests that the code's authors had changed
+
+| Test | Verdict |
+|---|---|
+| `OneOrder`'s excuse | Too wide: any machine could commit a forgery that one had been shown, or apply any forged directory. It now holds for that machine alone. |
+| `Recovery` vouching after a misled replica | Too wide: it vouched whenever one had been misled. Without it, 5 of 600 seeds wait, each with so many restarts that no majority is left beside the misled member. It now vouches only then, and the manual says so. |
+| `DamageTest.blankLasts...` | Mending had removed the old damage that its name is about. It now runs with and without. |
+| `MisledReplicaTest.theMembersThatReplaced...` | It had dropped the order in which the replica accuses the removed leader. That order is back, and the replica mends. |
+| The store's model | It let any batch be spilled. Now only one of format 2. |
+| `AdmissionTest` | As strict: the old bound of 15 ms was for neighbours at 20% of capacity, and left out their wait in the queue. They wait 9, 14 and 26 ms at 20, 60 and 80%. The last is now a case too. |
+| `LostWritesTest`, the codec's `HardState`, `KeyFaultsTest`, `CopiedRunsTest`, `LingerTest`, the proxies' threads | As strict. The store's model carries the fence through its real record. |
+| `BudgetTest`, `BalanceTest` | Their bounds and times follow constants that were changed on purpose: a share that was doubled, and a slower balancer. |
+
+With these narrowed, the system needed no change.
