@@ -2,10 +2,12 @@ package dev.hawser.consensus;
 
 import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Rejection;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Vote;
@@ -27,6 +29,9 @@ final class AppendRules {
             Membership membership) {
         ControlEntry controlEntry = batch.first().body() instanceof ControlEntry body ? body : null;
         boolean opensTerm = batch.first().term() > before.term();
+        if (controlEntry != null && !keepsArchive(activeConfiguration, before, controlEntry.archived())) {
+            return Rejection.BROKEN_CHAIN;
+        }
         if (opensTerm) {
             if (controlEntry == null) {
                 return Rejection.UNPROVEN_TERM;
@@ -48,6 +53,24 @@ final class AppendRules {
         return isStep(activeConfiguration.configuration(), controlEntry.configuration(), membership)
                 ? null
                 : Rejection.UNORDERED_ROSTER;
+    }
+
+    /** A control entry repeats the newest certificate, or has the next. So they leave no gap, and never overlap. */
+    private static boolean keepsArchive(ActiveConfiguration active, Position before,
+            @Nullable ArchiveCertificate next) {
+        ArchiveCertificate newest = active.archived();
+        if (next == null) {
+            return newest == null;
+        }
+        return (newest != null && newest.isSame(next))
+                || (next.through() <= before.index() && mayFollow(newest, next, active.configuration()));
+    }
+
+    static boolean mayFollow(@Nullable ArchiveCertificate newest, ArchiveCertificate next,
+            Configuration configuration) {
+        return next.statement().previous().equals(newest == null ? Hash.ZERO : newest.statement().base())
+                && next.statement().generation() == configuration.generation()
+                && next.seals().stream().allMatch(configuration::honours);
     }
 
     /** Within a term, only its leader seals, with a key that the log has not retired. */

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -43,6 +44,10 @@ final class Leader implements Role {
     private boolean configurationDue = true;
     /** The member that a hand-over waits for, or 0. */
     private int successor;
+    /** What the last control entry holds, sealed or not, and the certificate that waits for the next. */
+    private @Nullable ArchiveCertificate archived;
+    private @Nullable ArchiveCertificate certified;
+    private long lastControlIndex;
     /** These work on timers, so that an entry never has to load them. */
     private final StepDown stepDown;
     final HandOver handOver;
@@ -56,6 +61,7 @@ final class Leader implements Role {
         host = replica.host;
         log = replica.log;
         head = log.last();
+        archived = log.activeConfiguration().archived();
         stepDown = new StepDown(replica, this);
         handOver = new HandOver(replica, this);
         schedule = new ConfChangeSchedule(replica, this);
@@ -97,17 +103,34 @@ final class Leader implements Role {
             Configuration configuration = opening
                     ? AppendRules.opening(log.configuration(), proof.votes())
                     : schedule.next();
-            if (opening || !configuration.equals(log.configuration())) {
+            boolean changes = opening || !configuration.equals(log.configuration());
+            if (takeCertificate() || changes) {
                 if (head.index() > log.lastIndex()) {
                     // Seals are delivered in the order in which they were asked for.
                     replica.members().close();
                 }
-                seal(next(new ControlEntry(configuration, host.membership().version(), proof)));
+                seal(next(new ControlEntry(configuration, host.membership().version(), proof, archived)));
             }
         }
     }
 
+    void certify(ArchiveCertificate certificate) {
+        certified = certificate;
+        reviewConfiguration();
+    }
+
+    /** Followers judge it by the configuration before its entry. A step may have made it useless, and then it is let go. */
+    private boolean takeCertificate() {
+        ArchiveCertificate waiting = certified;
+        certified = null;
+        boolean fits = waiting != null && takesProposals() && lastControlIndex <= log.lastIndex()
+                && AppendRules.mayFollow(archived, waiting, log.configuration());
+        archived = fits ? waiting : archived;
+        return fits;
+    }
+
     private void seal(Entry control) {
+        lastControlIndex = control.index();
         host.seal(control.hash(), seal -> {
             if (!equals(replica.role())) {
                 return;

@@ -14,6 +14,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,11 @@ public final class RaftLog {
             long leaderKeyFloor) {
         static ActiveConfiguration founding(List<Integer> voters) {
             return new ActiveConfiguration(0, Configuration.founding(voters), null, 0, KeyRank.NONE_VALID);
+        }
+
+        @Nullable
+        ArchiveCertificate archived() {
+            return control == null ? null : control.archived();
         }
 
         static ActiveConfiguration of(Entry entry, ControlEntry controlEntry) {
@@ -150,6 +156,16 @@ public final class RaftLog {
 
     public Configuration committedConfiguration() {
         return committedActive().configuration;
+    }
+
+    /** The newest committed certificate, or null if nothing is archived. */
+    public @Nullable ArchiveCertificate archived() {
+        return committedActive.archived();
+    }
+
+    /** Where the newest committed control entry is. */
+    public long committedControlIndex() {
+        return committedActive.index;
     }
 
     ActiveConfiguration activeConfiguration() {

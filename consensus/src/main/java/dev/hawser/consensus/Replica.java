@@ -17,6 +17,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
@@ -387,6 +388,13 @@ public final class Replica {
     public Position propose(EventBatch eventBatch) {
         Invariant.check(takesProposals(), "only a ready leader proposes");
         return ((Leader) role).propose(eventBatch);
+    }
+
+    /** Has a leader commit the certificate, if it still follows the newest and its signers are still in force. */
+    public void certify(ArchiveCertificate certificate) {
+        if (role instanceof Leader leading) {
+            leading.certify(certificate);
+        }
     }
 
     /** Runs the task once this replica has committed everything committed anywhere before this call, or never. */

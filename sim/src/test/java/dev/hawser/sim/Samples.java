@@ -14,8 +14,15 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
@@ -50,6 +57,7 @@ public final class Samples {
 
             @Override
             public void storing(Boot boot, SealedBatch batch) {
+                addArchiveMessages(batch);
                 values.add(batch);
                 values.add(boot.engine().replica(batch.shard()).hardState());
                 values.add(new Frame(world.cluster(),
@@ -69,6 +77,21 @@ public final class Samples {
         });
         play();
         addWhatOnlyOperatorsSend();
+    }
+
+    private void addArchiveMessages(SealedBatch batch) {
+        if (batch.first().body() instanceof ControlEntry control) {
+            int shard = batch.shard();
+            Hash hash = batch.end().hash();
+            ArchiveStatement statement = new ArchiveStatement(shard, 0, hash, batch.end(), world.cluster());
+            ArchiveCertificate certificate = new ArchiveCertificate(statement, List.of(batch.seal()));
+            Entry holding = new Entry(world.cluster(), shard, 1, 2, hash,
+                    new ControlEntry(control.configuration(), 3, control.proof(), certificate));
+            values.add(new Frame(world.cluster(), List.of(new Message.CertifyRequest(shard, statement),
+                    new Message.CertifySeal(shard, statement, batch.seal()), new Message.BaseOffer(shard, certificate),
+                    new Message.LinkedBaseOffer(shard, new SealedBatch(List.of(holding), batch.seal()),
+                            new Checkpoint(new CheckpointBody(shard, holding.position(), 0), List.of(batch.seal()))))));
+        }
     }
 
     private void play() {

@@ -15,7 +15,9 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.trust.Membership;
@@ -163,6 +165,7 @@ public final class Gate {
                 checkpointMessage.checkpoint().body().shard() != checkpointMessage.shard()
                         ? Rejection.WRONG_SHARD
                         : proofs.check(checkpointMessage.checkpoint());
+            case Message.ForArchive forArchive -> checkForArchive(from, forArchive);
             case Message.RepairResponse repairResponse -> checkBatch(repairResponse.shard(), repairResponse.batch());
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
@@ -179,6 +182,33 @@ public final class Gate {
             // The directory checks these, since each depends on the state that the one before it leaves.
             case Message.Deltas _,Message.Report _ -> null;
         };
+    }
+
+    private @Nullable Rejection checkForArchive(int from, Message.ForArchive message) {
+        int shard = message.shard();
+        return switch (message) {
+            case Message.CertifyRequest ask -> ask.statement().shard() != shard ? Rejection.WRONG_SHARD : null;
+            case Message.CertifySeal sealed -> sealed.statement().shard() != shard
+                    ? Rejection.WRONG_SHARD
+                    : checkOwnSeal(from, sealed.seal(), sealed.statement().digest(membership.cluster()));
+            case Message.BaseOffer offer -> offer.certificate().statement().shard() != shard
+                    ? Rejection.WRONG_SHARD
+                    : proofs.checkCurrent(offer.certificate());
+            case Message.LinkedBaseOffer offer -> checkLinkedOffer(offer);
+        };
+    }
+
+    private @Nullable Rejection checkLinkedOffer(Message.LinkedBaseOffer offer) {
+        CheckpointBody body = offer.checkpoint().body();
+        if (body.shard() != offer.shard()) {
+            return Rejection.WRONG_SHARD;
+        } else if (!(offer.control().last().body() instanceof ControlEntry entry) || entry.archived() == null) {
+            return Rejection.MALFORMED;
+        } else if (!body.position().equals(offer.control().end())) {
+            return Rejection.UNPROVEN_POSITION;
+        }
+        Rejection rejection = checkBatch(offer.shard(), offer.control());
+        return rejection != null ? rejection : proofs.check(offer.checkpoint());
     }
 
     private @Nullable Rejection checkBlock(int from, Message.Entries entries) {
@@ -337,9 +367,14 @@ public final class Gate {
                 || !configuration.incoming().equals(membership.voters(shard, configuration.target()))) {
             return Rejection.UNORDERED_ROSTER;
         }
-        return provesLeader(controlEntry.proof(), term)
+        Rejection rejection = provesLeader(controlEntry.proof(), term)
                 ? checkProof(shard, controlEntry.proof())
                 : Rejection.UNPROVEN_TERM;
+        ArchiveCertificate archived = controlEntry.archived();
+        if (rejection != null || archived == null) {
+            return rejection;
+        }
+        return archived.statement().shard() != shard ? Rejection.WRONG_SHARD : proofs.check(archived);
     }
 
     private @Nullable Rejection checkProof(int shard, ElectionCertificate proof) {

@@ -6,6 +6,8 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.protocol.crypto.VerifyingKey;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -77,6 +79,24 @@ public final class Proofs {
     public @Nullable Rejection check(Checkpoint checkpoint) {
         CheckpointBody body = checkpoint.body();
         return checkCurrent(body.shard(), body.generation(), checkpoint.seals(), body.digest(membership.cluster()));
+    }
+
+    /** A certificate outlives its signers too. The log that it is committed in says whether they were in force. */
+    public @Nullable Rejection check(ArchiveCertificate certificate) {
+        ArchiveStatement statement = certificate.statement();
+        Hash digest = statement.digest(membership.cluster());
+        Rejection rejection = checkMajority(statement.shard(), statement.generation(), certificate.seals());
+        for (int i = 0; rejection == null && i < certificate.seals().size(); i++) {
+            rejection = check(certificate.seals().get(i), digest);
+        }
+        return rejection;
+    }
+
+    /** For a certificate that is to be believed without any log. */
+    public @Nullable Rejection checkCurrent(ArchiveCertificate certificate) {
+        ArchiveStatement statement = certificate.statement();
+        return checkCurrent(statement.shard(), statement.generation(), certificate.seals(),
+                statement.digest(membership.cluster()));
     }
 
     /** Checks that a majority of a generation in force sealed the statement, with keys in force. */

@@ -3,7 +3,10 @@ package dev.hawser.peer.message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.peer.message.Message.AnnounceTerm;
 import dev.hawser.peer.message.Message.Append;
+import dev.hawser.peer.message.Message.BaseOffer;
 import dev.hawser.peer.message.Message.BlockAck;
+import dev.hawser.peer.message.Message.CertifyRequest;
+import dev.hawser.peer.message.Message.CertifySeal;
 import dev.hawser.peer.message.Message.CheckpointMessage;
 import dev.hawser.peer.message.Message.Copy;
 import dev.hawser.peer.message.Message.CosignRequest;
@@ -11,6 +14,7 @@ import dev.hawser.peer.message.Message.Cosignature;
 import dev.hawser.peer.message.Message.Credit;
 import dev.hawser.peer.message.Message.Deltas;
 import dev.hawser.peer.message.Message.Entries;
+import dev.hawser.peer.message.Message.LinkedBaseOffer;
 import dev.hawser.peer.message.Message.PassOver;
 import dev.hawser.peer.message.Message.Probe;
 import dev.hawser.peer.message.Message.Pull;
@@ -32,6 +36,8 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -126,6 +132,13 @@ public record Frame(Hash cluster, List<Message> messages) {
             case Credit m -> out.u8(25).number(m.id()).number(m.sliceBytes());
             case Copy m -> m.run().write(start(18, m, out).number(m.term()));
             case RunRepairRequest m -> start(19, m, out).number(m.from());
+            case CertifyRequest m -> m.statement().write(start(48, m, out));
+            case CertifySeal m -> m.seal().write(m.statement().write(start(49, m, out)));
+            case BaseOffer m -> m.certificate().write(start(50, m, out));
+            case LinkedBaseOffer m -> {
+                m.control().write(start(51, m, out));
+                m.checkpoint().write(out);
+            }
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -169,6 +182,10 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 25 -> new Credit(in.number(), in.smallNumber());
             case 18 -> new Copy(Shards.read(in), in.number(), entries.readRun(in));
             case 19 -> new RunRepairRequest(Shards.read(in), in.number());
+            case 48 -> new CertifyRequest(Shards.read(in), ArchiveStatement.read(in));
+            case 49 -> new CertifySeal(Shards.read(in), ArchiveStatement.read(in), Seal.read(in));
+            case 50 -> new BaseOffer(Shards.read(in), ArchiveCertificate.read(in));
+            case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
             default -> null;
         };
     }

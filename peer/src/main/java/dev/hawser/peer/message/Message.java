@@ -8,6 +8,8 @@ import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -141,6 +143,22 @@ public sealed interface Message {
             return batch.weight();
         }
     }
+
+    /** About a shard's archive. From level 2. */
+    sealed interface ForArchive extends ForShard {
+    }
+
+    /** The leader has uploaded a volume and its base, and asks the receiver to check them and seal this. */
+    record CertifyRequest(int shard, ArchiveStatement statement) implements ForArchive {}
+
+    /** Answers a {@link CertifyRequest}. */
+    record CertifySeal(int shard, ArchiveStatement statement, Seal seal) implements ForArchive {}
+
+    /** The leader has trimmed what the receiver lacks. It can start from this base, which members in force have sealed. */
+    record BaseOffer(int shard, ArchiveCertificate certificate) implements ForArchive {}
+
+    /** The same for an older certificate: a control entry that holds it, and a new checkpoint on that entry. */
+    record LinkedBaseOffer(int shard, SealedBatch control, Checkpoint checkpoint) implements ForArchive {}
 
     /**
      * Follows a slice of stored entries, and asks for a {@link Credit}. From level 2.

@@ -38,6 +38,9 @@ public enum Domain {
     TENANT_BRANCH("hw2.tenant-branch"),
     LEVEL("hw2.level"),
     NAME_PART("hw2.name-part"),
+    PAGE("hw2.page"),
+    BASE("hw2.base"),
+    ARCHIVED("hw2.archived"),
     CHECKED("hw1.checked");
     // @formatter:on
 

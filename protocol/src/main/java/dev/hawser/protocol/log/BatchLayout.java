@@ -8,6 +8,8 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks the encoding of a batch, finds its parts, and hashes them where they lie. It is the only reader of that
@@ -125,6 +127,11 @@ final class BatchLayout {
     Hash eventDigest(byte[] bytes, int base, int event) {
         int mark = event * MARKS;
         return format.eventDigest(bytes, base + marks[mark + SALT], base + marks[mark + ID], base + marks[mark + END]);
+    }
+
+    /** Each in UTF-8. */
+    List<byte[]> ids(byte[] bytes, int base) {
+        return IntStream.range(0, events).mapToObj(event -> readerAt(bytes, base, event, ID).bytes()).toList();
     }
 
     Id128 salt(byte[] encoded, int event) {

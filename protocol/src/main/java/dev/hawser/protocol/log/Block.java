@@ -200,6 +200,14 @@ public final class Block {
         System.arraycopy(eventKeys, keysStart(entry), to, at, keysEnd(entry) - keysStart(entry));
     }
 
+    /** The entry's event ids, in UTF-8. */
+    public List<byte[]> eventIds(int entry) {
+        int base = (int) (rows[entry * WORDS + NAMES_AT] - BatchLayout.NAMES_AT);
+        BatchLayout layout = new BatchLayout();
+        layout.read(BatchFormat.V2, new WireReader(ByteBuffer.wrap(bytes, base, end(entry) - base)));
+        return layout.ids(bytes, base);
+    }
+
     private int keysStart(int entry) {
         return entry == 0 ? 0 : keysEnd(entry - 1);
     }

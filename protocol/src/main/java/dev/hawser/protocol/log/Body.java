@@ -19,6 +19,6 @@ public sealed interface Body permits EventBatch, ControlEntry {
 
     static Body read(WireReader in) {
         int kind = in.u8();
-        return kind == ControlEntry.KIND ? ControlEntry.read(in) : EventBatch.read(BatchFormat.ofKind(kind), in);
+        return ControlEntry.isKind(kind) ? ControlEntry.read(kind, in) : EventBatch.read(BatchFormat.ofKind(kind), in);
     }
 }

@@ -4,21 +4,33 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry that opens a term or changes the configuration. Each repeats its term's proof, so the newest one alone says
  * who leads and who the members are.
  *
  * @param directoryVersion what a member that this entry admits must know of the directory before it answers
+ * @param archived the shard's newest certificate, which every later one of these repeats. From level 2.
  */
-public record ControlEntry(Configuration configuration, long directoryVersion,
-        ElectionCertificate proof) implements Body {
-    /** The first byte of its encoding. */
-    static final int KIND = 1;
+public record ControlEntry(Configuration configuration, long directoryVersion, ElectionCertificate proof,
+        @Nullable ArchiveCertificate archived) implements Body {
+    /** The first byte of its encoding, without a certificate and with one. */
+    private static final int KIND = 1;
+    private static final int ARCHIVED_KIND = 3;
+
+    public ControlEntry(Configuration configuration, long directoryVersion, ElectionCertificate proof) {
+        this(configuration, directoryVersion, proof, null);
+    }
+
+    static boolean isKind(int kind) {
+        return kind == KIND || kind == ARCHIVED_KIND;
+    }
 
     @Override
     public Hash digest() {
@@ -34,16 +46,20 @@ public record ControlEntry(Configuration configuration, long directoryVersion,
 
     @Override
     public int weight() {
-        return 2048;
+        return archived == null ? 2048 : 4096;
     }
 
     @Override
     public void write(WireWriter out) {
-        configuration.write(out.u8(KIND));
+        configuration.write(out.u8(archived == null ? KIND : ARCHIVED_KIND));
         proof.write(out.number(directoryVersion));
+        if (archived != null) {
+            archived.write(out);
+        }
     }
 
-    static ControlEntry read(WireReader in) {
-        return new ControlEntry(Configuration.read(in), in.number(), ElectionCertificate.read(in));
+    static ControlEntry read(int kind, WireReader in) {
+        return new ControlEntry(Configuration.read(in), in.number(), ElectionCertificate.read(in),
+                kind == KIND ? null : ArchiveCertificate.read(in));
     }
 }

@@ -34,8 +34,8 @@ public final class EntryView {
         long index = in.number();
         Hash previous = Hash.read(in);
         int kind = in.u8();
-        Hash digest = kind == ControlEntry.KIND
-                ? ControlEntry.read(in).digest()
+        Hash digest = ControlEntry.isKind(kind)
+                ? ControlEntry.read(kind, in).digest()
                 : readBatch(BatchFormat.ofKind(kind), in);
         position = new Header(shard, term, index, previous, Header.ownerTag(tenantId(), index), digest)
                 .position(cluster);

@@ -158,6 +158,11 @@ public final class UnsequencedAppend {
                 .mapToObj(i -> new SaltedEvent(layout.salt(encoded, i), events().get(i))).toList();
     }
 
+    /** In UTF-8, without decoding the events. */
+    public List<byte[]> eventIds() {
+        return BatchLayout.of(format, encoded).ids(encoded, 0);
+    }
+
     public List<Hash> eventDigests() {
         return eventDigests;
     }

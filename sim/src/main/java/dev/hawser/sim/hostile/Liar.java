@@ -6,7 +6,13 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
@@ -21,6 +27,7 @@ import dev.hawser.wire.MalformedException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -117,7 +124,7 @@ public final class Liar implements Watcher {
         };
     }
 
-    /** Repairs and standing aside are rare in an honest run, so their messages are made up from the log. */
+    /** Repairs, standing aside and archiving are rare in an honest run, so their messages are made up from the log. */
     @Override
     public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
@@ -128,7 +135,20 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.PassOver(batch.shard(), batch.first().term()));
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
+            claimArchived(boot, to, batch);
         }
+    }
+
+    /** Of a volume that nobody has uploaded, on the liar's word alone. */
+    private void claimArchived(Boot boot, int to, SealedBatch batch) {
+        int shard = batch.shard();
+        ArchiveStatement statement = new ArchiveStatement(shard, 0, Hash.ZERO, batch.end(), batch.end().hash());
+        Seal seal = liar.signer().seal(statement.digest(world.cluster()));
+        sent(boot, to, new Message.CertifyRequest(shard, statement));
+        sent(boot, to, new Message.CertifySeal(shard, statement, seal));
+        sent(boot, to, new Message.BaseOffer(shard, new ArchiveCertificate(statement, List.of(seal))));
+        sent(boot, to, new Message.LinkedBaseOffer(shard, batch,
+                new Checkpoint(new CheckpointBody(shard, batch.end(), 0), List.of(seal))));
     }
 
     private void attack(int node, Message message, boolean own) {

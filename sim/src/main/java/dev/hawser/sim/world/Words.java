@@ -73,6 +73,10 @@ public final class Words {
             case Message.VoteRequest m -> of(m.ballot());
             case Message.VoteResponse m -> of(m.ballot()) + " " + of(m.vote().incarnation());
             case Message.Resign m -> "term " + m.term() + " successor " + m.successor();
+            case Message.CertifyRequest m -> "through " + m.statement().end().index();
+            case Message.CertifySeal m -> "through " + m.statement().end().index();
+            case Message.BaseOffer m -> "through " + m.certificate().through();
+            case Message.LinkedBaseOffer m -> "in entry " + m.control().firstIndex();
             case Message.PassOver m -> "term " + m.term();
             case Message.StandAside m -> "term " + m.term() + " " + of(m.incarnation());
             case Message.CosignRequest m -> of(m.body());

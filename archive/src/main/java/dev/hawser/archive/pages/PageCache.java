@@ -1,0 +1,43 @@
+package dev.hawser.archive.pages;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What was last used, up to a size. Safe from any thread. */
+public final class PageCache {
+    private record Held(Object value, int bytes) {}
+
+    private final long capacity;
+    private final Map<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
+    private long bytes;
+
+    public PageCache(long capacity) {
+        this.capacity = capacity;
+    }
+
+    long capacity() {
+        return capacity;
+    }
+
+    synchronized @Nullable Object get(Object key) {
+        Held found = held.get(key);
+        return found == null ? null : found.value;
+    }
+
+    synchronized void put(Object key, Object value, int weight) {
+        remove(key);
+        held.put(key, new Held(value, weight));
+        bytes += weight;
+        for (Iterator<Held> oldest = held.values().iterator(); bytes > capacity;) {
+            bytes -= oldest.next().bytes;
+            oldest.remove();
+        }
+    }
+
+    synchronized void remove(Object key) {
+        Held gone = held.remove(key);
+        bytes -= gone == null ? 0 : gone.bytes;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.hawser.archive.pages;
+
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/** Reads one shard's pages through a cache. No page is decoded before it has been checked. */
+public record PageReader(int shard, Source source, PageCache cache) {
+    static final int LEAST_WINDOW_BYTES = 256 << 10;
+    private static final int MOST_WINDOW_BYTES = 4 << 20;
+    /** A decoded page takes up to about this many times its bytes. */
+    private static final int DECODED_WEIGHT = 3;
+
+    private record Window(int shard, ObjectId object, int offset) {}
+
+    /** The cache for a reader of so many objects at once, each in order. */
+    public static PageCache cacheForScans(int scans) {
+        return new PageCache(3L * scans * LEAST_WINDOW_BYTES);
+    }
+
+    /** The page as {@code decode} makes it, which must be the same function whenever that page is asked for. */
+    public <T> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode) {
+        Object cached = cache.get(page.hash());
+        if (type.isInstance(cached)) {
+            return type.cast(cached);
+        }
+        T decoded = decode.apply(bytes(page));
+        cache.put(page.hash(), decoded, DECODED_WEIGHT * page.length());
+        return decoded;
+    }
+
+    public byte[] bytes(PageRef page) {
+        return checked(page, source.read(page.object(), page.offset(), page.length()), shard);
+    }
+
+    /** A window for many readers that share the cache. */
+    public int sharedWindowBytes() {
+        return Integer.highestOneBit(Math.clamp(cache.capacity() / 8, LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES));
+    }
+
+    public boolean hasWindow(PageRef page, int windowBytes) {
+        return cache.get(window(page, windowBytes)) != null;
+    }
+
+    private Window window(PageRef page, int windowBytes) {
+        return new Window(shard, page.object(), page.offset() / windowBytes * windowBytes);
+    }
+
+    public byte[] inOrder(PageRef page) {
+        return inOrder(page, LEAST_WINDOW_BYTES);
+    }
+
+    /** For a reader that will want the next pages too. A store takes about as long for megabytes as for one page. */
+    public byte[] inOrder(PageRef page, int windowBytes) {
+        Window window = window(page, windowBytes);
+        int from = page.offset() - window.offset;
+        if (!(cache.get(window) instanceof byte[] held && from + page.length() <= held.length)) {
+            // The last page that begins in a window ends after it.
+            byte[] fetched = source.read(page.object(), window.offset,
+                    Math.max(windowBytes + LEAST_WINDOW_BYTES, from + page.length()));
+            byte[] bytes = cut(page, window, fetched);
+            cache.put(window, fetched, fetched.length);
+            return bytes;
+        }
+        return cut(page, window, held);
+    }
+
+    private byte[] cut(PageRef page, Window window, byte[] bytes) {
+        int from = Math.min(bytes.length, page.offset() - window.offset);
+        try {
+            return checked(page, Arrays.copyOfRange(bytes, from, from + page.length()), shard);
+        } catch (StoreException wrong) {
+            cache.remove(window);
+            throw wrong;
+        }
+    }
+
+    static byte[] checked(PageRef page, byte[] bytes, int shard) {
+        if (!page.matches(bytes)) {
+            throw StoreException.wrong("shards/" + shard + "/" + page.object(),
+                    "the " + page.length() + " bytes at " + page.offset() + " have another hash");
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.hawser.archive.pages;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.wire.WireReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/** One shard's objects in a store. Every call may wait for it, and throw {@link StoreException}. */
+public record ShardObjects(ObjectStore store, Hash cluster, int shard) implements Source {
+    private static final int MAX_BASE_BYTES = 4 << 20;
+
+    /** Shards and attempts are spread over many prefixes, since a store limits the requests for each. */
+    public String name(ObjectId object) {
+        return "shards/" + shard + "/" + object;
+    }
+
+    public String baseName(Hash digest) {
+        return "shards/" + shard + "/base-" + digest;
+    }
+
+    /** The base that has this digest. */
+    public Base base(Hash digest) {
+        byte[] bytes = read(baseName(digest), 0, MAX_BASE_BYTES);
+        if (!Base.digest(bytes).equals(digest)) {
+            throw StoreException.wrong(baseName(digest), "it has another hash");
+        }
+        return WireReader.whole(bytes, in -> Base.read(cluster, in));
+    }
+
+    /** A page, checked. */
+    public byte[] page(PageRef page) {
+        return PageReader.checked(page, store.get(name(page.object()), page.offset(), page.length()), shard);
+    }
+
+    @Override
+    public byte[] read(ObjectId object, int offset, int length) {
+        // Only a reader that fetches ahead can ask for more than there is, and it asks for much.
+        return length < PageReader.LEAST_WINDOW_BYTES
+                ? store.get(name(object), offset, length)
+                : read(name(object), offset, length);
+    }
+
+    private byte[] read(String name, int offset, int most) {
+        try (InputStream in = store.open(name, offset)) {
+            return in.readNBytes(most);
+        } catch (IOException e) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the archive stopped sending " + name, e);
+        }
+    }
+
+    /** An upload that failed may have been stored, and one that succeeded may not. Only reading it settles that. */
+    public void put(String name, byte[] bytes, int length) {
+        store.put(name, new Content(length, () -> new ByteArrayInputStream(bytes, 0, length)));
+    }
+
+    /** Throws unless the object begins with these bytes. Nothing can ever refer to what may follow them. */
+    public void require(String name, byte[] bytes, int length) {
+        if (!Arrays.equals(store.get(name, 0, length), 0, length, bytes, 0, length)) {
+            throw StoreException.wrong(name, "it is not what was to be stored");
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a shard's whole archive as its members did, volume by volume. It writes nothing. */
+public final class ArchiveAudit {
+    private ArchiveAudit() {}
+
+    /**
+     * Goes back from a certified base to the shard's first entry, and tells {@code checked} of each base that holds.
+     *
+     * @throws StoreException for the first object that is missing or wrong
+     */
+    public static void verify(ShardObjects objects, Hash newest, BiPredicate<Seal, Hash> verifies,
+            Consumer<Base> checked) {
+        for (Base base = objects.base(newest); base != null;) {
+            Base previous = before(objects, base);
+            BaseBuilder builder = BaseBuilder.checking(objects, previous, base, verifies);
+            Base made = null;
+            while (made == null) {
+                made = builder.step();
+            }
+            requireSame(objects, base, made);
+            checked.accept(base);
+            base = previous;
+        }
+    }
+
+    public static @Nullable Base before(ShardObjects objects, Base base) {
+        return base.previous().equals(Hash.ZERO) ? null : objects.base(base.previous());
+    }
+
+    public static void requireSame(ShardObjects objects, Base claimed, Base made) {
+        if (!made.digest().equals(claimed.digest())) {
+            throw StoreException.wrong(objects.baseName(claimed.digest()), "it does not follow from its volume");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.protocol.ids.Id128;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys of a shard's tables. A stream's rows lie together, so a busy stream needs few pages in the cache. */
+final class Keys {
+    private static final byte STRETCH = 0;
+    private static final byte SLOTS = 1;
+    private static final byte VERSION = 2;
+    private static final byte EVENT = 3;
+    private static final byte HEAD = 4;
+    private static final byte NAME = 5;
+    private static final int STREAM_END = 1 + 2 * Long.BYTES;
+
+    private Keys() {}
+
+    /** To the page of the stretch that ends at this index. */
+    static byte[] stretch(long lastIndex) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(STRETCH).putLong(lastIndex).array();
+    }
+
+    /** To the page of {@link Slots} that ends at this index. */
+    static byte[] slots(long lastIndex) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(SLOTS).putLong(lastIndex).array();
+    }
+
+    /** To the index of the entry whose last event has this version. */
+    static byte[] version(Id128 stream, long lastVersion) {
+        return under(VERSION, stream, Long.BYTES).putLong(lastVersion).array();
+    }
+
+    /** To the index of the event's entry. It keeps 96 bits of the id's key, as a node's own index does. */
+    static byte[] event(Id128 stream, Id128 event) {
+        return under(EVENT, stream, Long.BYTES + Integer.BYTES).putLong(event.high())
+                .putInt((int) (event.low() >>> Integer.SIZE)).array();
+    }
+
+    /** To a {@link StreamHead}, in the tables of heads. */
+    static byte[] head(Id128 stream) {
+        return under(HEAD, stream, 0).array();
+    }
+
+    /** To nothing, in the tables of heads. It lists a tenant's streams in order. */
+    static byte[] name(Id128 tenantId, byte[] stream) {
+        return under(NAME, tenantId, stream.length).put(stream).array();
+    }
+
+    static boolean haveOneStream(byte[] versionKey, byte[] other) {
+        return other.length == versionKey.length && Arrays.equals(versionKey, 0, STREAM_END, other, 0, STREAM_END);
+    }
+
+    private static ByteBuffer under(byte kind, Id128 id, int more) {
+        return ByteBuffer.allocate(STREAM_END + more).put(kind).putLong(id.high()).putLong(id.low());
+    }
+}

@@ -1,0 +1,126 @@
+package dev.hawser.archive.shard;
+
+import dev.hawser.archive.pages.PageWriter;
+import dev.hawser.archive.table.Row;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a volume's chain, and gathers what the tables will say of it. */
+final class VolumeRows {
+    private final PageWriter pages;
+    private final List<Row> rows = new ArrayList<>();
+    private final Map<Id128, StreamHead> heads = new HashMap<>();
+    private final List<Row> names = new ArrayList<>();
+    private final WireWriter slots = new WireWriter();
+    private final WireWriter value = new WireWriter();
+    Position end;
+    @Nullable
+    Entry control;
+    long events;
+
+    VolumeRows(PageWriter pages, Position start, @Nullable Entry control) {
+        this.pages = pages;
+        end = start;
+        this.control = control;
+    }
+
+    /** Throws {@link dev.hawser.wire.MalformedException} unless it comes next. */
+    void add(Stretch stretch, PageRef page) {
+        switch (stretch) {
+            case Run run -> IntStream.range(0, run.size()).forEach(entry -> add(run.entries(), entry));
+            case SealedBatch batch -> batch.entries().forEach(this::add);
+        }
+        rows.add(new Row(Keys.stretch(end.index()), page.write(value.reset()).toBytes()));
+    }
+
+    private void add(Block block, int entry) {
+        follow(new Position(block.term(entry), block.index(entry), block.hash(entry)), block.previous(entry),
+                block.tenantId(entry));
+        long[] words = new long[2 * block.events(entry)];
+        block.copyEventKeys(entry, words, 0);
+        addEvents(block.streamKey(entry), block.firstVersion(entry), block.eventIds(entry), IntStream
+                .range(0, block.events(entry)).mapToObj(at -> new Id128(words[2 * at], words[2 * at + 1])).toList());
+        if (block.firstVersion(entry) == 1) {
+            WireReader named = block.names(entry);
+            named.skipString();
+            addName(block.tenantId(entry), named.bytes());
+        }
+    }
+
+    private void add(Entry entry) {
+        follow(entry.position(), entry.header().previous(), entry.body().owner());
+        if (entry.body() instanceof EventBatch batch) {
+            UnsequencedAppend append = batch.unsequenced();
+            addEvents(append.streamKey(), batch.firstVersion(),
+                    append.eventIds(), append.eventKeys());
+            if (batch.firstVersion() == 1) {
+                addName(append.tenantId(), append.stream().getBytes(StandardCharsets.UTF_8));
+            }
+        } else {
+            control = entry;
+        }
+    }
+
+    private void addName(Id128 tenantId, byte[] stream) {
+        names.add(new Row(Keys.name(tenantId, stream), new byte[0]));
+    }
+
+    private void follow(Position position, Hash previous, Id128 owner) {
+        WireReader.require(position.index() == end.index() + 1 && previous.equals(end.hash()),
+                "its entries are not one chain");
+        end = position;
+        Slots.write(position, owner.high(), slots);
+        if (position.index() % Slots.PER_PAGE == 0) {
+            endSlots();
+        }
+    }
+
+    private void endSlots() {
+        if (slots.size() > 0) {
+            rows.add(new Row(Keys.slots(end.index()), pages.add(slots).write(value.reset()).toBytes()));
+            slots.reset();
+        }
+    }
+
+    private void addEvents(Id128 stream, long firstVersion, List<byte[]> ids, List<Id128> keys) {
+        long version = firstVersion + keys.size() - 1;
+        byte[] index = value.reset().number(end.index()).toBytes();
+        rows.add(new Row(Keys.version(stream, version), index));
+        keys.forEach(key -> rows.add(new Row(Keys.event(stream, key), index)));
+        heads.merge(stream,
+                new StreamHead(version, end.index(), end.index(),
+                        ids.stream().reduce(StreamHead::greater).orElseThrow()),
+                StreamHead::followedBy);
+        events += keys.size();
+    }
+
+    List<Row> index() {
+        endSlots();
+        rows.sort(null);
+        return rows;
+    }
+
+    List<Row> heads() {
+        return Stream.concat(names.stream(), heads.entrySet().stream()
+                .map(head -> new Row(Keys.head(head.getKey()), head.getValue().encode()))).sorted().toList();
+    }
+}

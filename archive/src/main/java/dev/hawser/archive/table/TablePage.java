@@ -1,0 +1,37 @@
+package dev.hawser.archive.table;
+
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A page of a table. A leaf holds rows. Any other page has a row for each page below it: that page's last key, and as
+ * the value its {@link PageRef}, followed by its {@link Filter} if it is a leaf.
+ */
+record TablePage(List<Row> rows) {
+    private static final byte[] NOTHING = {};
+
+    /** Each key leaves out the bytes that it shares with the one before. */
+    static TablePage decode(byte[] page) {
+        List<Row> rows = new ArrayList<>();
+        byte[] before = NOTHING;
+        for (WireReader in = new WireReader(page); in.hasMore();) {
+            int shared = in.smallNumber();
+            byte[] rest = in.bytes();
+            byte[] key = Arrays.copyOf(before, shared + rest.length);
+            System.arraycopy(rest, 0, key, shared, rest.length);
+            rows.add(new Row(key, in.bytes()));
+            before = key;
+        }
+        return new TablePage(rows);
+    }
+
+    /** The place of the first row at or after a key, which is the count if there is none. */
+    int ceiling(byte[] key) {
+        int at = Collections.binarySearch(rows, new Row(key, NOTHING));
+        return at < 0 ? -at - 1 : at;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.hawser.protocol.archive;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.SignedHead;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+
+/**
+ * A shard's whole archived history in a few kilobytes: enough to go on with its log, and the roots by which anything
+ * older is found and proved. It follows from the base before it and one volume, so any member can make it again.
+ *
+ * @param previous the digest of the base before it, or zero
+ * @param attempt names its objects
+ * @param volumeBytes the size of its volume
+ * @param tip the entry at {@code end}
+ * @param control the newest control entry by then
+ * @param index where each entry, stream version and event id is; the oldest table first
+ * @param heads each stream's version and greatest id, likewise. Replicas keep these on their own disks.
+ */
+public record Base(int shard, Hash previous, long attempt, int volumeBytes, Position end, SignedHead tip, Entry control,
+        Totals totals, List<Table> index, List<Table> heads) {
+    private static final int FORMAT = 1;
+
+    /**
+     * Of all the volumes so far.
+     *
+     * @param bytes with their indexes
+     * @param timeMillis of the last event
+     */
+    public record Totals(long volumes, long events, long bytes, long timeMillis) {
+        public static final Totals NONE = new Totals(0, 0, 0, 0);
+    }
+
+    /** The objects that a replica needs in order to check versions without the archive. */
+    public List<PageRef> kept() {
+        return heads.stream().flatMap(table -> table.kept().stream()).toList();
+    }
+
+    public Hash digest() {
+        return digest(toBytes());
+    }
+
+    public static Hash digest(byte[] encoded) {
+        return Sha256.of(Domain.BASE.begin(), encoded);
+    }
+
+    public byte[] toBytes() {
+        return write(new WireWriter()).toBytes();
+    }
+
+    public WireWriter write(WireWriter out) {
+        tip.write(previous.write(Shards.write(shard, out.u8(FORMAT))).i64(attempt).number(volumeBytes));
+        control.write(out);
+        return out.number(totals.volumes).number(totals.events).number(totals.bytes).number(totals.timeMillis)
+                .list(index, Table::write).list(heads, Table::write);
+    }
+
+    public static Base read(Hash cluster, WireReader in) {
+        WireReader.require(in.u8() == FORMAT, "a base in a newer format");
+        int shard = Shards.read(in);
+        Hash previous = Hash.read(in);
+        long attempt = in.i64();
+        int volumeBytes = in.smallNumber();
+        SignedHead tip = SignedHead.read(in);
+        return new Base(shard, previous, attempt, volumeBytes, tip.header().position(cluster), tip,
+                Entry.read(cluster, in), new Totals(in.number(), in.number(), in.number(), in.number()),
+                in.list(Integer.MAX_VALUE, Table::read), in.list(Integer.MAX_VALUE, Table::read));
+    }
+}
