@@ -9,6 +9,7 @@ import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
+import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Vitals;
 import dev.hawser.engine.loop.Counters;
@@ -76,6 +77,7 @@ public final class Engine {
     private final DirectoryWriter directoryWriter;
     private final DirectoryReporter directoryReporter;
     private final Endorser endorser;
+    private final Publisher publisher;
     private final Inbound inbound;
     private final Vouching vouching;
     private final Reporter reporter;
@@ -114,6 +116,7 @@ public final class Engine {
         sync = new DirectorySync(loop, flusher, failureDetector, this::directoryAdvanced);
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
+        publisher = new Publisher(loop, shards, sync);
         endorser = new Endorser(loop, flusher, directoryWriter);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter);
         vouching = new Vouching(shards, flusher, proofs, boot);
@@ -158,6 +161,7 @@ public final class Engine {
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
+            publisher.eachSecond();
             vouching.eachSecond();
             balancer.eachSecond();
             shards.host.succession.eachSecond();

@@ -1,8 +1,8 @@
 package dev.hawser.archive.store;
 
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Named, immutable objects: a folder or a bucket. Nothing that it says is believed, so a caller checks what it reads.
@@ -37,18 +37,25 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Every object under a folder that the store admits to, after a name. */
     default List<Item> listAll(String folder, String after) {
-        List<Item> all = new ArrayList<>();
+        return stream(folder, after).toList();
+    }
+
+    /** The same, a page at a time. */
+    default Stream<Item> stream(String folder, String after) {
+        return Stream.iterate(orderedPage(folder, after), page -> !page.isEmpty(),
+                page -> orderedPage(folder, page.getLast().name())).flatMap(List::stream);
+    }
+
+    private List<Item> orderedPage(String folder, String after) {
+        List<Item> page = list(folder, after);
         String last = after;
-        for (List<Item> page = list(folder, last); !page.isEmpty(); page = list(folder, last)) {
-            for (Item item : page) {
-                if (!item.name().startsWith(folder) || item.name().compareTo(last) <= 0) {
-                    throw StoreException.wrong(folder, "its listing is out of order");
-                }
-                last = item.name();
-                all.add(item);
+        for (Item item : page) {
+            if (!item.name().startsWith(folder) || item.name().compareTo(last) <= 0) {
+                throw StoreException.wrong(folder, "its listing is out of order");
             }
+            last = item.name();
         }
-        return all;
+        return page;
     }
 
     @Override

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ public final class DirectorySync {
     private final FailureDetector failureDetector;
     private final Consumer<Set<Integer>> onAdvance;
     /** The note that holds each delta, by the delta's last index. */
-    private final NavigableMap<Long, Integer> notes = new TreeMap<>();
+    private final NavigableMap<Long, Integer> notes = new ConcurrentSkipListMap<>();
     private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
     private final Set<Integer> forked = new HashSet<>();
@@ -61,6 +63,16 @@ public final class DirectorySync {
                 noteRepairs.stored(note, delta);
             }
         }
+    }
+
+    /** The last index of each delta that is stored here. From any thread. */
+    NavigableSet<Long> storedEnds() {
+        return notes.navigableKeySet();
+    }
+
+    /** The encoding of one of those, or null if it is damaged. It may wait for the disk. */
+    byte @Nullable [] stored(long end) {
+        return loop.store.directoryRecord(Objects.requireNonNull(notes.get(end)));
     }
 
     private @Nullable Delta read(int note) {
@@ -96,9 +108,10 @@ public final class DirectorySync {
             if (applied.advanced()) {
                 WireWriter out = new WireWriter();
                 deltas.get(i).write(out);
-                notes.put(loop.directory.version(), loop.store.directoryRecordCount());
-                noteRepairs.stored(loop.store.directoryRecordCount(), deltas.get(i));
+                int note = loop.store.directoryRecordCount();
+                noteRepairs.stored(note, deltas.get(i));
                 loop.store.addDirectoryRecord(out.toBytes());
+                notes.put(loop.directory.version(), note);
                 changed.addAll(applied.changedShards());
             }
         }

@@ -1,0 +1,128 @@
+package dev.hawser.archive.catalog;
+
+import dev.hawser.archive.store.Content;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The objects by which a restore finds everything else: one era's genesis, directory and certificates. They prove
+ * themselves, so their names only say where to look first. Every call may wait, and throw {@link StoreException}.
+ *
+ * @param era its first term, or 0 for a cluster that was never restored
+ */
+public record Catalog(ObjectStore store, long era) {
+    /** An object of the directory, and the indexes that its name says it holds. */
+    public record Part(ObjectStore.Item item, long first, long last) {}
+
+    private static final String GENESIS = "genesis/";
+    private static final HexFormat HEX = HexFormat.of();
+    private static final String NUMBER = "[0-3][0-9a-f]{15}";
+    private static final int DIGITS = 16;
+
+    /** Each era that has written here, oldest first. */
+    public static List<Catalog> all(ObjectStore store) {
+        return store.listAll(GENESIS, "").stream().filter(item -> item.name().matches(GENESIS + NUMBER + "-.*"))
+                .map(item -> new Catalog(store, number(item, GENESIS.length()))).distinct().toList();
+    }
+
+    private static long number(ObjectStore.Item item, int at) {
+        return HexFormat.fromHexDigitsToLong(item.name(), at, at + DIGITS);
+    }
+
+    public String name() {
+        return HEX.toHexDigits(era);
+    }
+
+    public void putGenesis(byte[] genesis, RandomGenerator random) {
+        settle(GENESIS + name(), genesis, random);
+    }
+
+    /** Every era's copies, since all are the same. */
+    public List<ObjectStore.Item> genesisCopies() {
+        return store.listAll(GENESIS, "");
+    }
+
+    /** {@code deltas} are encoded, and together reach from {@code first} to {@code last}. */
+    public void putDirectory(long first, long last, List<byte[]> deltas, RandomGenerator random) {
+        settle(directoryFolder() + HEX.toHexDigits(first) + "-" + HEX.toHexDigits(last),
+                new WireWriter().list(deltas, (delta, out) -> out.bytes(delta)).toBytes(), random);
+    }
+
+    /** By first index. They may overlap. */
+    public List<Part> directory() {
+        String folder = directoryFolder();
+        return store.listAll(folder, "").stream()
+                .filter(item -> item.name().matches(folder + NUMBER + "-" + NUMBER + "-.*"))
+                .map(item -> new Part(item, number(item, folder.length()), number(item, folder.length() + DIGITS + 1)))
+                .toList();
+    }
+
+    private String directoryFolder() {
+        return "eras/" + name() + "/directory/";
+    }
+
+    public void put(ArchiveCertificate certificate, RandomGenerator random) {
+        // A store lists only upwards, and a restore wants the newest of millions.
+        settle(certificateFolder(certificate.statement().shard())
+                + HEX.toHexDigits(WireReader.MAX_NUMBER - certificate.through()),
+                certificate.write(new WireWriter()).toBytes(), random);
+    }
+
+    /** A shard's certificates, newest first. Pages are fetched as they are needed. */
+    public Stream<ObjectStore.Item> certificates(int shard) {
+        String folder = certificateFolder(shard);
+        return store.stream(folder, "").filter(item -> item.name().matches(folder + NUMBER + "-.*"));
+    }
+
+    /** The last index that a certificate's name says it covers. */
+    public static long through(ObjectStore.Item certificate) {
+        return WireReader.MAX_NUMBER - number(certificate, certificate.name().lastIndexOf('/') + 1);
+    }
+
+    private String certificateFolder(int shard) {
+        return "eras/" + name() + "/certificates/" + shard + "/";
+    }
+
+    /**
+     * Returns once the bytes have been read back. Many nodes settle the same bytes, and all but the first only read. A
+     * name that holds anything else is spoilt for good, so the bytes then get another.
+     */
+    private void settle(String stem, byte[] bytes, RandomGenerator random) {
+        String name = stem + "-" + HEX.toHexDigits(Sha256.of(Sha256.scratch(), bytes).a());
+        if (!isStored(name, bytes) && !isStored(name + "-" + HEX.toHexDigits(random.nextLong()), bytes)) {
+            throw StoreException.wrong(name, "it is not what was to be stored");
+        }
+    }
+
+    private boolean isStored(String name, byte[] bytes) {
+        try {
+            return holds(name, bytes);
+        } catch (StoreException absent) {
+            if (absent.kind() != StoreException.Kind.MISSING) {
+                throw absent;
+            }
+        }
+        store.put(name, Content.of(bytes));
+        return holds(name, bytes);
+    }
+
+    private boolean holds(String name, byte[] bytes) {
+        try {
+            return Arrays.equals(store.get(name, 0, bytes.length), bytes);
+        } catch (StoreException failure) {
+            if (failure.kind() != StoreException.Kind.WRONG) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+}
