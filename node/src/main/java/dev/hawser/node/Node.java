@@ -51,7 +51,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -59,8 +58,6 @@ import java.util.function.LongSupplier;
 /** One running node: its store, engine, links and ports. Several can live in one process. */
 public final class Node implements NodeContext, AutoCloseable {
     private static final int REVIEW_MINUTES = 4;
-    private static final int SWEEP_SECONDS = 11;
-    private static final int SWEEP_TICK_MILLIS = 250;
 
     /** What exists before the engine does. */
     record Parts(NodeConfig config, NodeThreads threads, EngineLoop loop, KeyRing keys, KnownTrust trust, Alarms alarms,
@@ -159,12 +156,13 @@ public final class Node implements NodeContext, AutoCloseable {
         onClose(new HttpServer(this));
         onClose(new ClientPortProbes(config.node(), engine(), threads().network().next(), () -> keys().dialPeer(),
                 config.failureTimeout()));
-        wiring.start();
+        OldKeySessions old = new OldKeySessions(port, () -> keys().rank(), parts.clock(), threads().network().next());
+        onClose(old);
+        wiring.start(old);
         onClose(wiring.keyRotation.inquireWhenOutOfTouch());
         Future<?> reviews = threads().heartbeats().scheduleWithFixedDelay(wiring.keyRotation::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
-        closeOldKeysConnections(port);
     }
 
     private void admit(Sockets.Secured secured, ClientPort port) {
@@ -172,25 +170,6 @@ public final class Node implements NodeContext, AutoCloseable {
             alarms().refusedOldClient(secured.channel().remoteAddress());
         }
         wiring.keyRotation.relays.admit(secured, port::serve);
-    }
-
-    /**
-     * A connection takes the passes for the key that it was opened under, which that key's thief may have collected.
-     * Clients in use leave by themselves within one period, so the rest are closed after the next.
-     */
-    private void closeOldKeysConnections(ClientPort port) {
-        AtomicLong rankBefore = new AtomicLong();
-        AtomicLong sweptAt = new AtomicLong(parts.clock().nanos());
-        // Timers stand still while the machine is suspended, so a period is measured by the clock that does not.
-        Future<?> sweeps = threads().network().scheduleWithFixedDelay(() -> {
-            long seconds = TimeUnit.NANOSECONDS.toSeconds(parts.clock().nanos() - sweptAt.get());
-            if (seconds >= SWEEP_SECONDS) {
-                sweptAt.set(parts.clock().nanos());
-                long before = rankBefore.getAndSet(keys().rank());
-                port.closeBelow(seconds > SWEEP_SECONDS ? keys().rank() : before);
-            }
-        }, 0, SWEEP_TICK_MILLIS, TimeUnit.MILLISECONDS);
-        onClose(() -> sweeps.cancel(false));
     }
 
     @Override

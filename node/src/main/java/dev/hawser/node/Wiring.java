@@ -50,6 +50,7 @@ final class Wiring implements Platform, LinkHost {
     private final Directory directory;
     private final Store store;
     private boolean firstBoot;
+    private @Nullable OldKeySessions oldKeySessions;
 
     /** Binds the peer port and recovers the engine. Nothing runs until {@link #start}. */
     Wiring(Node.Parts parts, Directory directory, Store store) throws IOException {
@@ -80,7 +81,8 @@ final class Wiring implements Platform, LinkHost {
         keyRotation = new KeyRotation(parts, links, engine);
     }
 
-    void start() throws IOException {
+    void start(OldKeySessions sessions) throws IOException {
+        oldKeySessions = sessions;
         Path firstOrder = parts.config().bundle().firstOrder();
         if (directory.level() == Build.FIRST_LEVEL && Files.exists(firstOrder)) {
             engine.holdFirstOrders(
@@ -203,6 +205,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void directoryChanged() {
         keyRotation.directoryChanged();
+    }
+
+    @Override
+    public boolean isMovingCallers() {
+        return oldKeySessions != null && oldKeySessions.areMoving();
     }
 
     @Override

@@ -29,10 +29,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +100,8 @@ class PassTest implements NodeConnection.Listener {
     @Test
     void aRetiredKeysPassesEndWithIt() throws InterruptedException {
         NodeConnection held = open(3);
+        // A connection that has given an order is not moved to the new key, and so lasts longest.
+        assertInstanceOf(Reply.Result.class, ask(held, new Request.Call(seen, "echo", new byte[0])));
         Request attest = new Request.Call(seen, ProofCalls.ATTEST, new WireWriter().string("acme").number(0).toBytes());
         assertInstanceOf(Reply.Result.class, ask(open(1), attest));
 
@@ -112,6 +117,23 @@ class PassTest implements NodeConnection.Listener {
         NodeConnection fresh = open(3);
         until("the old key's connection is closed", () -> !held.isOpen());
         assertTrue(fresh.isOpen());
+    }
+
+    @Test
+    void callersLeaveAKeyOneByOneBeforeItIsRetired() throws InterruptedException {
+        List<NodeConnection> callers = Stream.generate(() -> open(3)).limit(60).toList();
+        assertInstanceOf(Reply.Page.class, ask(callers.getLast(), read(seen)));
+        PublicKeys next = PublicKeys.decode(cluster.admin().call(3, "next-keys", new byte[0]));
+        cluster.order(new Change.IssueKey(
+                cluster.authority().issue(cluster.founded().genesis().cluster(), 3, 2, next, List.of())));
+
+        Set<Long> seenOpen = new HashSet<>();
+        until("the old key retires", () -> {
+            seenOpen.add(callers.stream().filter(NodeConnection::isOpen).count());
+            return cluster.node(3).engine().directory().keyFloor(3) == KeyRank.of(0, 2);
+        });
+        assertTrue(callers.stream().noneMatch(NodeConnection::isOpen));
+        assertTrue(seenOpen.stream().anyMatch(open -> open > 0 && open < callers.size()), seenOpen.toString());
     }
 
     @Test

@@ -114,6 +114,17 @@ public final class ClientPort {
     }
 
     /**
+     * Closes a few of those connections, so that about {@code calls} calls close all, and returns whether there were any. It
+     * spares those that have given orders, which a client cannot repeat.
+     */
+    public boolean closeSomeBelow(long rank, int calls) {
+        List<Session> some = sessions.stream().filter(session -> session.shownRank < rank && !session.gaveOrders)
+                .limit(sessions.size() / calls + 1).toList();
+        some.forEach(Session::close);
+        return !some.isEmpty();
+    }
+
+    /**
      * @param onTab what it has put on its connection's tab
      * @param queued its size in the {@link ReplyQueue}, or 0 if it went round that
      */
@@ -145,6 +156,7 @@ public final class ClientPort {
         private Batch encoding = new Batch();
         private int frameBytes;
         private boolean stuck;
+        private volatile boolean gaveOrders;
 
         Session(Sockets.Secured secured) {
             super(secured.channel());
@@ -206,6 +218,9 @@ public final class ClientPort {
                         reply -> answer(id, reply, nothing, UNRESERVED_ANSWER_BYTES + Footprint.of(reply)));
                 account();
                 return;
+            }
+            if (request instanceof Request.Call call && !call.isQuery()) {
+                gaveOrders = true;
             }
             Reservation reservation = pools.open(handler.requestPayer(request));
             Reply refusal = hasSlot(request) ? reservation.admit(request) : refuseConnection();

@@ -74,8 +74,8 @@ public final class DirectoryReporter {
     public void eachSecond() {
         reviewIssuedKey();
         long rank = flusher.signer().keyCertificate().rank();
-        // The report retires the old key, so it waits a turn for the links to change to the new one.
-        if (rank == rankSeen && rank > loop.directory.keyFloor(loop.self())) {
+        // The report retires the old key, so it waits for links and callers to change to the new one.
+        if (rank == rankSeen && rank > loop.directory.keyFloor(loop.self()) && !loop.platform.isMovingCallers()) {
             flusher.seal(Reports.keyInUseDigest(loop.cluster()),
                     seal -> loop.later(() -> directoryWriter.report(Reports.keyInUse(seal))));
         }

@@ -67,6 +67,11 @@ public interface Platform {
     /** The directory copy has advanced: keys may have been issued or retired, and nodes removed. */
     void directoryChanged();
 
+    /** Whether clients' connections are still being moved to this node's new key, which takes a few seconds at most. */
+    default boolean isMovingCallers() {
+        return false;
+    }
+
     /** Writes a line to the node's log. */
     void log(String message);
 
