@@ -35,6 +35,7 @@ public final class ShardSet {
     public final Repairs repairs;
     public final FairQueue fairQueue;
 
+    private final TermAudit termAudit;
     private final BitSet led = new BitSet();
     private BitSet ledSnapshot = new BitSet();
     private Consumer<byte[]> reports = _ -> {};
@@ -54,6 +55,7 @@ public final class ShardSet {
         fairQueue = new FairQueue(loop.settings, loop::now,
                 () -> loop.store.backlogBytes() <= loop.settings.queueBytes(), loop::later);
         timers = new Timers(loop, hosted);
+        termAudit = new TermAudit(this, loop);
     }
 
     /** Only a node's first boot may take an empty disk for new shards; at any other, it has lost them. */
@@ -129,13 +131,18 @@ public final class ShardSet {
         if (shard == null) {
             return Rejection.MISROUTED;
         }
-        if (!shard.audit.isOpen()) {
-            return deliver(shard, verified, message);
+        boolean inDoubt = shard.audit.isOpen();
+        if (inDoubt) {
+            shard.audit.compare(verified.from().node(), message);
         }
-        shard.audit.compare(verified.from().node(), message);
         Rejection rejection = deliver(shard, verified, message);
+        if (rejection == Rejection.STALE_TERM) {
+            termAudit.onStaleTerm(shard, verified.from().node(), message);
+        }
         // These two judge the sender by this replica's log, which may itself be what is wrong.
-        return rejection == Rejection.FALSE_ACK || rejection == Rejection.NOT_LEADER ? Rejection.CONFLICT : rejection;
+        return inDoubt && (rejection == Rejection.FALSE_ACK || rejection == Rejection.NOT_LEADER)
+                ? Rejection.CONFLICT
+                : rejection;
     }
 
     private @Nullable Rejection deliver(HostedShard shard, Verified verified, Message.ForShard message) {

@@ -16,6 +16,8 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Call;
@@ -102,6 +104,29 @@ class MisledReplicaTest {
             s.within(3 * SECOND, "E has the true log", () -> s.last(s.e).equals(s.last(s.b)));
             s.read(s.e, token);
             s.a.start();
+        });
+    }
+
+    /** With pre-votes alone the term has no leader. The shard is idle, so only its leader's probes reach E. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaInAForgedTermStartsAgain(boolean preVotes) {
+        Stage.play(s -> {
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer(), s.c.signer());
+            s.isolate(s.e);
+            s.rotate(s.a, s.b, s.c);
+            String token = s.commit(s.a).token();
+            long term = s.replica(s.a).term();
+            Configuration believed = s.replica(s.e).log().configuration();
+            Ballot ballot = new Ballot(0, 99, preVotes, s.a.node, 0, s.last(s.e), believed.electorate());
+            s.network.deliver(Stage.peer(stolen.getFirst()), s.e.boot(),
+                    s.forger.frame(new Message.AnnounceTerm(0, 0, s.forger.proof(ballot, believed, stolen))));
+            s.until("E is in the forged term", () -> s.replica(s.e).term() == 99);
+
+            s.network.heal();
+            s.until("E is back", () -> s.replica(s.e).term() == term && s.replica(s.e).answers());
+            assertEquals(s.read(s.c, null).events(), s.read(s.e, token).events());
+            assertTrue(s.e.boot().alarms().getFirst().contains("a term that the other members refuse"));
         });
     }
 
