@@ -133,7 +133,28 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
                 .filter(seal -> isInForce(seal) && signers.voters().contains(seal.node()))
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
-                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)), proof);
+                learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)),
+                new RoutesProof(null, proof.successions(), handoversTo(signers, chain, proof), certificate, null));
+    }
+
+    /**
+     * The whole way from the genesis, though these routes may have needed none of it. Older routes {@link #follow} by it,
+     * so one node that could spoil it would make honest witnesses seem to contradict each other.
+     */
+    private List<MembershipProof> handoversTo(TrustChain.Generation signers, TrustChain chain, RoutesProof proof) {
+        HeadCertificate held = evidence.certificate();
+        if (signers.number() == (held == null ? 0 : held.generation())) {
+            return evidence.membershipProofs();
+        }
+        TrustChain.Generation reached = new TrustChain.Generation(0,
+                Objects.requireNonNull(known.directoryMembers().get(0)));
+        for (MembershipProof membershipProof : proof.membershipProofs()) {
+            reached = chain.follow(reached, membershipProof);
+        }
+        ProofException.require(reached.number() == signers.number() && reached.voters().containsAll(signers.voters())
+                && signers.voters().containsAll(reached.voters()),
+                "it does not show who directory generation " + signers.number() + " are");
+        return proof.membershipProofs();
     }
 
     /** A handover to a generation that is not yet known was made after all that is known, so by keys in force. */

@@ -54,10 +54,24 @@ class PastGenerationTest extends ClientFixture {
 
     @Test
     void aCurrentProfileRefusesHonestRoutesFromBeforeAShardMoved() {
-        RoutesProof old = proof(4, 1, PRESENT, List.of(1), List.of());
+        RoutesProof old = proof(4, 1, PRESENT, List.of(1), List.of(membershipProof(1, PRESENT)));
         assertEquals(4, founding(CURRENT.withRoutesVersion(0)).advance(old).head.version());
         assertTrue(assertThrows(ProofException.class, () -> founding(CURRENT).advance(old)).getMessage()
                 .contains("older than the profile"));
+    }
+
+    /** Otherwise a witness with older routes could not be led to these, and would seem to contradict them for good. */
+    @Test
+    void oneNodeCannotSpoilTheHandoversThatLeadToTrueRoutes() {
+        MembershipProof sound = membershipProof(1, PRESENT);
+        MembershipProof broken = new MembershipProof(sound.header(), sound.controlEntry(), List.of(sound.header()),
+                sound.checkpoint());
+        for (List<MembershipProof> spoiled : List.of(List.of(broken), List.<MembershipProof>of())) {
+            RoutesProof later = proof(6, 1, PRESENT, PRESENT, spoiled);
+            assertThrows(ProofException.class, () -> founding(CURRENT).advance(later));
+            assertEquals(6, founding(Retirements.NONE).follow(founding(CURRENT).advance(honest()).advance(later))
+                    .version());
+        }
     }
 
     @Test
