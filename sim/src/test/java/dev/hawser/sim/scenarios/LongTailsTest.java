@@ -76,9 +76,13 @@ class LongTailsTest {
         });
     }
 
-    /** Only A has them, from an earlier term, so nothing commits on B or C before a whole backlog has arrived. */
-    @Test
-    void backlogsThatCannotBeProvedAndDoNotFitTogetherGoInTurn() {
+    /**
+     * Only A has them, from an earlier term, so nothing commits on B or C before a whole backlog has arrived. The larger
+     * entries go in no run, so they cannot be spilled.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 17_000})
+    void backlogsThatCannotBeProvedAndDoNotFitTogetherGoInTurn(int bytes) {
         int shards = 24;
         Stage.play(1, Shape.plain(5, 5, shards), s -> {
             Map<String, String> keys = new TreeMap<>();
@@ -90,7 +94,7 @@ class LongTailsTest {
             s.run(3 * SECOND);
             // In rounds, since shards are copied in the order of their entries' times.
             for (int round = 0; round < 3; round++) {
-                keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, 10_000));
+                keys.forEach((tenant, key) -> commit(s, key, tenant, AT_ONCE, bytes));
             }
             s.d.kill();
             s.e.kill();
