@@ -99,6 +99,25 @@ class RetirementTest {
         }
     }
 
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aNodeThatAPowerLossCouldMakeForgetHasNotHeard() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 5, 1, Map.of())) {
+            cluster.ok("keys rotate --node 1");
+            var disk = cluster.running(5).engine().failureDetector();
+            // Node 5 answers as it would with none of its copy synced. A real sync may come between, so it tries again.
+            cluster.replace(5, AdminClient.MARK, honest -> (credential, call) -> {
+                Reply reply;
+                do {
+                    disk.directorySynced(0);
+                    reply = honest.call(credential, call);
+                } while (disk.hasSyncedDirectory(5, 1));
+                return reply;
+            });
+            cluster.refused("keys rotate --node 2", "because node 5 did not confirm");
+        }
+    }
+
     /** Node 5 answers the operator, but has not heard. One key could feed it a tail with which it would be elected. */
     @Test
     @ExtendWith(ShortWaits.class)
