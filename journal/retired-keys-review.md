@@ -39,15 +39,21 @@ can still elect a forged tail, as they could before.
 
 ## Read, and left
 
-- Forged votes can take a replica to a term that the others refuse. It answers token reads from a true log or nothing, and is
-  lost to its shard until its data folder is emptied.
 - A repair checks who sealed a patch, but not that key's floor at that place. It takes a current member that lies.
 - A node with no shards answers `Confirm`. Its answer counts only in a generation that seats it, where the retirement's rule already
   takes it to go along with the thief until it has heard.
 - After `keys rotate --all` a node that is down holds retirements up. Removing it needs only the others, and with two down the second removal completes both.
 - Restoring every data folder from before a rotation also needs the profiles from before it. The manual left that out; it is now a test.
-  A restore from before a removal was not tried.
-- No test covers the command's refusal to count a copy that is not yet on the disk.
+  A restore from before a removal was tried once, on six local nodes. The removed node has erased its keys and does not start, so its
+  shards wait for `node vouch`. After that and a second `node remove` the cluster was healthy, with the copy's events.
+
+## Found afterwards
+
+| Fault | Found by | Now |
+|---|---|---|
+| Forged votes took a replica to a term that the others refuse, until its data folder was emptied. | the review | It starts again empty once a recovered majority without it has gone on refusing the proof (`TermAudit`). Taking the term back instead would take back its votes. |
+| A forged tail that never committed stayed for good, and its leader sent 12 MiB at each round trip. Entries gave way only to one message that reached a later term, and the true log went on for longer in the forged one. | a thief's seed that never ended | Two entries for one place in one term prove a forgery, so a log that ends in a retired key gives way there. |
+| One lying node stopped a client for good. It spoiled handovers of the directory that the client did not need and kept unchecked, so a witness with older routes could not be led to the newer, which looked like a contradiction. | an ordinary seed | The client checks the whole way from the genesis whenever the directory's generation changes. |
 
 ## Changed tests
 

@@ -89,6 +89,4 @@ when the seed holds nothing.
 
 - Retired keys of a majority of the *directory* can give a node that has not heard a false copy, which nothing replaces.
   [A review](retired-keys-review.md) found that the node then served on, and was counted as having heard.
-- Forged votes can take such a replica to a term that the others refuse. If it committed nothing there, it is safe but waits for the
-  shard's term to pass it.
 - The proof of a contradiction needs a majority that counts. If others restarted meanwhile, the shard may need `node vouch`.
