@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies take what the machines at both ends can spare, and appends never wait for one that they do not need. */
@@ -89,11 +90,13 @@ class BudgetTest {
         });
     }
 
-    @Test
-    void aMoveEndsThoughItsShardGrowsFasterThanTheLeastShareCopies() {
-        play(0, (s, traffic) -> {
+    /** Only the case with a history fails if a copy pays for its shard's growth. */
+    @ParameterizedTest
+    @CsvSource({"0, 20", "262144, 8"})
+    void aMoveEndsThoughItsShardGrowsFasterThanTheLeastShareCopies(int historyBytes, int smaller) {
+        play(historyBytes, (s, traffic) -> {
             Machine f = s.nodes.get(5);
-            Stream.of(s.a, f).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / 20, 0, 0)));
+            Stream.of(s.a, f).forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES / smaller, 0, 0)));
             Traffic more = new Traffic(s, Stage.TENANT, s.key).start(100);
             s.run(4 * SECOND);
             s.moveAndWait(s.a, s.b, s.c, s.d, f);
