@@ -170,6 +170,94 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Position'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants:
+    post:
+      operationId: createTenant
+      summary: Create a tenant, with a key. Takes a provisioner's key.
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewTenant'}
+      responses:
+        '201':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Tenant'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/credentials:
+    post:
+      operationId: createCredential
+      summary: Create another key for a tenant. Takes a provisioner's key.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/NewCredential'}
+      responses:
+        '201':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Credential'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/quota:
+    put:
+      operationId: setQuota
+      summary: Limit how fast a tenant may append. Takes a provisioner's key.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Quota'}
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Quota'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/freeze:
+    post:
+      operationId: freeze
+      summary: Refuse a tenant's new events. Takes a provisioner's key.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: It holds at every node.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Enforced'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/unfreeze:
+    post:
+      operationId: unfreeze
+      summary: Let a frozen tenant append again. Takes a provisioner's key.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+      responses:
+        '200':
+          description: It holds at every node.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Enforced'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/credentials/{credential}/revoke:
+    post:
+      operationId: revokeCredential
+      summary: Revoke a tenant's key. Takes a provisioner's key.
+      parameters:
+        - $ref: '#/components/parameters/credential'
+      responses:
+        '200':
+          description: It holds at every node.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Enforced'}
+        default: {$ref: '#/components/responses/Problem'}
   /metrics:
     get:
       operationId: metrics
@@ -209,7 +297,7 @@ paths:
   /status:
     get:
       operationId: statusPage
-      summary: The cluster's status page. Takes an admin key.
+      summary: The cluster's status page. Takes an admin or monitor key.
       security: [{key: []}, {keyAsPassword: []}]
       responses:
         '200':
@@ -227,6 +315,7 @@ components:
     id: {name: id, in: query, description: An event's id., schema: {type: string}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     stream: {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+    credential: {name: credential, in: path, required: true, schema: {type: string, pattern: '^[0-9a-f]{16}$'}}
     name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     from: {name: from, in: query, description: The first version to return. Backward from 0 is an empty page., schema: {$ref: '#/components/schemas/Version'}}
     limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
@@ -332,6 +421,43 @@ components:
       properties:
         cursor: {type: [string, 'null']}
         version: {$ref: '#/components/schemas/Version'}
+    NewTenant:
+      type: object
+      required: [name]
+      additionalProperties: false
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        shards: {type: integer, minimum: 1, maximum: 256, default: 1}
+        quota: {type: integer, format: int64, minimum: 0, default: 0}
+    Tenant:
+      allOf: [{$ref: '#/components/schemas/Credential'}]
+      required: [tenant, shards]
+      properties:
+        tenant: {type: string}
+        shards: {type: array, items: {type: integer}}
+    NewCredential:
+      type: object
+      additionalProperties: false
+      properties:
+        access: {type: string, enum: [read, write, read_write], default: read_write}
+        label: {type: string, maxLength: 256}
+    Credential:
+      type: object
+      required: [credential, key]
+      properties:
+        credential: {type: string, description: The id by which it is revoked.}
+        key: {type: string, description: Shown only once.}
+    Quota:
+      type: object
+      required: [quota]
+      additionalProperties: false
+      properties:
+        quota: {type: integer, format: int64, minimum: 0, description: 'Bytes a second, or 0 for no limit.'}
+    Enforced:
+      type: object
+      required: [unconfirmed]
+      properties:
+        unconfirmed: {type: array, items: {type: integer}, description: 'Nodes that did not answer, and so have stopped serving.'}
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -341,6 +467,6 @@ components:
         code:
           type: string
           enum: [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
-                 id_conflict, too_large, overloaded, unavailable, behind, disk_full, outcome_unknown]
+                 id_conflict, frozen, refused, too_large, overloaded, unavailable, behind, disk_full, outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}

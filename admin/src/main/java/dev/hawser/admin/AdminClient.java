@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Genesis;
@@ -27,9 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The calling side of {@code AdminOperations}. It works over any client that has an admin credential. */
+/** The calling side of {@code AdminOperations}. It works over any client whose credential allows the call. */
 public final class AdminClient {
     public static final String STATUS = "status";
     public static final String DIRECTORY = "directory";
@@ -42,6 +44,9 @@ public final class AdminClient {
     public static final String VOUCH = "vouch";
     public static final String ANNOUNCE = "announce";
     public static final String TENANTS = "tenants";
+    public static final String TENANT_STATES = "tenant-states";
+    public static final String REMOVALS = "removals";
+    public static final String ACCESS = "access";
     public static final String CREDENTIALS = "credentials";
     public static final String AUDIT = "audit";
     public static final String GRANTS = "grants";
@@ -219,7 +224,9 @@ public final class AdminClient {
 
     /** By name. */
     public List<TenantInfo> tenants(int node) {
-        return list(node, TENANTS, TenantInfo::read).stream().sorted(Comparator.comparing(TenantInfo::name)).toList();
+        return orIfOlder(() -> list(node, TENANT_STATES, TenantInfo::read),
+                () -> list(node, TENANTS, TenantInfo::readBrief)).stream()
+                .sorted(Comparator.comparing(TenantInfo::name)).toList();
     }
 
     /** By name, and without the halves of their hashes that are not their names. */
@@ -236,6 +243,28 @@ public final class AdminClient {
     /** Oldest first. */
     public List<Grant> grants(int node) {
         return list(node, GRANTS, Grant::read);
+    }
+
+    /** The orders that removed nodes. An older node gives all others too. */
+    public List<Outcome> removals(int node) {
+        return orIfOlder(() -> list(node, REMOVALS, Outcome::read), () -> audit(node));
+    }
+
+    /** Whether the client's own credential is a provisioner's, on one node's word. */
+    public boolean isProvisioner() {
+        return orIfOlder(() -> client.call(0, ACCESS, new byte[0])[0] == Access.PROVISIONER.ordinal(), () -> false);
+    }
+
+    /** A node of the first level's builds takes an operation that came later for a bad request. */
+    private static <T> T orIfOlder(Supplier<T> call, Supplier<T> before) {
+        try {
+            return call.get();
+        } catch (HawserException refusal) {
+            if (refusal.code() != ErrorCode.BAD_REQUEST) {
+                throw refusal;
+            }
+            return before.get();
+        }
     }
 
     private <T> List<T> list(int node, String operation, Function<WireReader, T> readItem) {

@@ -8,7 +8,9 @@ public enum ErrorCode {
     BAD_REQUEST(400), BAD_TOKEN(400), UNAUTHENTICATED(401), FORBIDDEN(403), VERSION_CONFLICT(409), ID_CONFLICT(
             409), TOO_LARGE(413), OVERLOADED(429), UNAVAILABLE(503), BEHIND(503), DISK_FULL(503), OUTCOME_UNKNOWN(504),
     /** This node does not hold or lead the shard. Clients follow the hint, so callers never see this code. */
-    MISROUTED(503);
+    MISROUTED(503),
+    /** The tenant takes no new events. */
+    FROZEN(403);
 
     static final List<ErrorCode> ALL = List.of(values());
 

@@ -20,6 +20,8 @@ public final class Key {
     public static final int SECRET_BYTES = 25;
     public static final int PUBLIC_BYTES = 32;
     static final int TAG_BYTES = 16;
+    /** Of {@link #name()}, which ends with the public key. */
+    public static final int NAME_BYTES = TAG_BYTES + PUBLIC_BYTES;
     private static final int BODY_BYTES = SECRET_BYTES + PUBLIC_BYTES;
     private static final int TRAILER_BYTES = Long.BYTES + Integer.BYTES;
     private static final String PREFIX = "hw_";
@@ -74,7 +76,7 @@ public final class Key {
      * can be checked against it, and a pass gives no key.
      */
     public byte[] name() {
-        return ByteBuffer.allocate(TAG_BYTES + PUBLIC_BYTES).put(derive("hw1.key-tag", body), 0, TAG_BYTES)
+        return ByteBuffer.allocate(NAME_BYTES).put(derive("hw1.key-tag", body), 0, TAG_BYTES)
                 .put(body, SECRET_BYTES, PUBLIC_BYTES).array();
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Pass(int node, long rank, byte[] name, long notBefore, byte[] signature) {
     public static final int SIGNATURE_BYTES = 64;
-    private static final int NAME_BYTES = Key.TAG_BYTES + Key.PUBLIC_BYTES;
+    private static final int NAME_BYTES = Key.NAME_BYTES;
     private static final int BYTES = NAME_BYTES + Long.BYTES + SIGNATURE_BYTES;
     private static final String PREFIX = "hp_";
     private static final Pattern ADDRESSEE = Pattern.compile(PREFIX + "(\\d{1,9})_(\\d{1,18})\\.");

@@ -154,7 +154,8 @@ public sealed interface Request {
     record Call(String key, String operation, byte[] body) implements Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
-                "directory-mark", "genesis", "outcome", "tenants", "credentials", "audit", "next-keys", "level-consent",
+                "directory-mark", "genesis", "outcome", "tenants", "tenant-states", "removals", "access", "credentials",
+                "audit", "next-keys", "level-consent",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
                 "directory-mark", "genesis", "announce", "vouch");

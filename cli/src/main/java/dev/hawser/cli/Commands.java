@@ -19,6 +19,7 @@ import dev.hawser.cli.admin.ShardsMove;
 import dev.hawser.cli.admin.ShardsRebalance;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.admin.TenantCreate;
+import dev.hawser.cli.admin.TenantFreeze;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
 import dev.hawser.cli.admin.TrustExport;
@@ -29,6 +30,7 @@ import dev.hawser.cli.cluster.ClusterStartCommand;
 import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
 import dev.hawser.cli.events.AppendCommand;
+import dev.hawser.cli.events.ImportCommand;
 import dev.hawser.cli.events.ReadCommand;
 import dev.hawser.cli.events.StreamListCommand;
 import dev.hawser.cli.proofs.ExportCommand;
@@ -80,6 +82,7 @@ public final class Commands {
         // Events
         routes.add(new Route("append", AppendCommand.class));
         routes.add(new Route("read", ReadCommand.class));
+        routes.add(new Route("import", ImportCommand.class));
         routes.add(new Route("stream list", StreamListCommand.class));
 
         // Administration
@@ -87,6 +90,8 @@ public final class Commands {
         routes.add(new Route("tenant create", TenantCreate.class));
         routes.add(new Route("tenant list", TenantList.class));
         routes.add(new Route("tenant quota", TenantQuota.class));
+        routes.add(new Route("tenant freeze", TenantFreeze.class));
+        routes.add(new Route("tenant unfreeze", TenantFreeze.Undo.class));
         routes.add(new Route("credential create", CredentialCreate.class));
         routes.add(new Route("credential revoke", CredentialRevoke.class));
         routes.add(new Route("credential list", CredentialList.class));

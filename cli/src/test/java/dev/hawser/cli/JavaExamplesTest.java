@@ -2,6 +2,7 @@ package dev.hawser.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
@@ -68,7 +69,7 @@ class JavaExamplesTest {
             scratch.cluster().up(_ -> {});
             Path profile = scratch.cluster().adminProfile();
             try (Admin admin = Admin.connect(profile)) {
-                admin.createTenants(List.of(new Admin.TenantSpec("acme", 1, 0)));
+                admin.provisioning().createTenants(List.of(new Provisioning.TenantSpec("acme", 1, 0)));
             }
             Path source = Files.writeString(dir.resolve("Examples.java"),
                     program(blocks).replace("acme.profile", profile.toString()));

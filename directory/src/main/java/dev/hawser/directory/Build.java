@@ -1,6 +1,7 @@
 package dev.hawser.directory;
 
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.DirectoryRecord;
 import java.util.Map;
 import java.util.Objects;
 
@@ -19,10 +20,14 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final int SECOND_LEVEL = 2;
     public static final Build CURRENT = new Build(
             Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), SECOND_LEVEL,
-            Map.of(Change.SetArchive.class, SECOND_LEVEL));
+            Map.of(DirectoryRecord.NamedOrder.class, SECOND_LEVEL, Change.SetFrozen.class, SECOND_LEVEL,
+                    Change.SetArchive.class, SECOND_LEVEL));
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {
+        if (changeOrRecord instanceof Change.IssueCredential issue && issue.credential().access().isRole()) {
+            return SECOND_LEVEL;
+        }
         return kindLevels.getOrDefault(changeOrRecord.getClass(), FIRST_LEVEL);
     }
 }

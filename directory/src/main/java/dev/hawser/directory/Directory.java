@@ -58,7 +58,6 @@ public final class Directory implements Membership {
     private final Build build;
     private final DirectoryStateMachine stateMachine;
     private final Proofs proofs;
-    private final Authenticator authenticator;
     private final AtomicLongArray changedAt;
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
@@ -80,7 +79,6 @@ public final class Directory implements Membership {
         positions.add(position);
         pinned = position;
         proofs = new Proofs(this);
-        authenticator = new Authenticator(genesis.cluster(), stateMachine.accounts);
         prover = new Prover(this, stateMachine);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
@@ -150,10 +148,7 @@ public final class Directory implements Membership {
      * ignored.
      */
     public SignedCommand openOrder(byte[] record) {
-        if (DirectoryRecord.decode(record) instanceof DirectoryRecord.Ordered signed) {
-            return stateMachine.open(signed);
-        }
-        throw new CommandRefusedException("that is not an order");
+        return stateMachine.open(DirectoryRecord.decode(record)).command();
     }
 
     public Genesis genesis() {
@@ -228,9 +223,14 @@ public final class Directory implements Membership {
         return stateMachine.accounts.credentials.values();
     }
 
+    /** Whether the credential is one that a provisioner may see and revoke. */
+    public boolean isProvisioned(Credential credential) {
+        return stateMachine.accounts.isProvisioned(credential);
+    }
+
     /** Returns null if the key or pass is malformed, unknown or revoked. It does not look at whom a pass is for. */
     public @Nullable Credential authenticate(String key) {
-        return authenticator.authenticate(key);
+        return stateMachine.authenticator.authenticate(key);
     }
 
     /** The version below which a node cannot know this key or pass yet; 0 if it is malformed. */

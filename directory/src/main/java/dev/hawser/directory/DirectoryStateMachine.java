@@ -3,11 +3,15 @@ package dev.hawser.directory;
 import static dev.hawser.directory.records.CommandRefusedException.require;
 
 import dev.hawser.directory.accounts.Accounts;
+import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grants;
 import dev.hawser.directory.accounts.KeyedTable;
+import dev.hawser.directory.accounts.Provisioners;
 import dev.hawser.directory.placement.TopologyEdit;
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.Reports;
@@ -29,6 +33,7 @@ import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +45,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryStateMachine {
     final Accounts accounts;
+    final Authenticator authenticator;
     final KeyedTable<Id128, Outcome> outcomes = new KeyedTable<>(Outcome::order);
     final Grants grants = new Grants();
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
+    private final Provisioners provisioners;
     private final Absences absences = new Absences();
     private final Hash cluster;
     private final Build build;
@@ -57,6 +64,8 @@ final class DirectoryStateMachine {
         this.build = build;
         accounts = new Accounts(genesis);
         cluster = genesis.cluster();
+        authenticator = new Authenticator(cluster, accounts);
+        provisioners = new Provisioners(accounts);
         topology = genesis.topology();
         heads = new Heads(topology, accounts.tree);
     }
@@ -78,10 +87,7 @@ final class DirectoryStateMachine {
     boolean wants(DirectoryRecord record, Proofs proofs, long version) {
         Topology now = topology;
         return build.levelOf(record) <= level && switch (record) {
-            case DirectoryRecord.Ordered signed -> {
-                SignedCommand command = openIfValid(signed);
-                yield command != null && outcomes.get(command.id()) == null;
-            }
+            case DirectoryRecord.Ordered _,DirectoryRecord.NamedOrder _ -> openIfNew(record) != null;
             case DirectoryRecord.Settled(Checkpoint checkpoint) -> {
                 CheckpointBody body = checkpoint.body();
                 yield now.hasShard(body.shard()) && body.generation() > now.placement(body.shard()).settled()
@@ -111,11 +117,14 @@ final class DirectoryStateMachine {
     }
 
     private void apply(DirectoryRecord record, Proofs proofs, long index, long timeMillis) {
-        if (record instanceof DirectoryRecord.Ordered signed) {
-            SignedCommand command = openIfValid(signed);
-            if (command != null && outcomes.get(command.id()) == null) {
-                outcomes.put(new Outcome(command.id(), index, command.actor(), command.timeMillis(), signed.authority(),
-                        command.summary(), accounts.nextShard(), carryOut(command, signed.authority(), proofs, index)));
+        if (record instanceof DirectoryRecord.Ordered || record instanceof DirectoryRecord.NamedOrder) {
+            OpenedOrder order = openIfNew(record);
+            if (order != null) {
+                SignedCommand command = order.command();
+                // A provisioner does not get to date its own orders.
+                outcomes.put(new Outcome(command.id(), index, order.actor(level),
+                        order.byProvisioner() ? timeMillis : command.timeMillis(), order.authority(),
+                        command.summary(), accounts.nextShard(), carryOut(order, proofs, index)));
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {
@@ -135,18 +144,51 @@ final class DirectoryStateMachine {
         }
     }
 
-    /** Checks an order's signature and decodes it. */
-    SignedCommand open(DirectoryRecord.Ordered signed) {
+    /** Checks an order's signatures, and its signers' rights. */
+    OpenedOrder open(@Nullable DirectoryRecord record) {
+        if (record instanceof DirectoryRecord.Ordered(int epoch, byte[] body, byte[] signature)) {
+            requireAuthority(epoch, SignedCommand.digest(cluster, epoch, body), signature);
+            return new OpenedOrder(decode(body), epoch, null, body.length);
+        }
+        if (record instanceof DirectoryRecord.NamedOrder named && build.levelOf(named) <= level) {
+            return openNamed(named);
+        }
+        throw new CommandRefusedException("that is not an order");
+    }
+
+    private OpenedOrder openNamed(DirectoryRecord.NamedOrder order) {
+        DirectoryRecord.NamedOrder.Countersignature authority = order.byAuthority();
+        Hash digest = DirectoryRecord.NamedOrder.digest(cluster, order.keyName(),
+                authority == null ? null : authority.epoch(), order.body());
+        Credential signer = authenticator.signer(order.keyName(), digest, order.signature());
+        if (signer == null || signer.access() != (authority == null ? Access.PROVISIONER : Access.ADMIN)) {
+            throw new CommandRefusedException(
+                    "an order needs a provisioner's key, or an admin's together with the cluster's authority");
+        }
+        if (authority != null) {
+            requireAuthority(authority.epoch(), digest, authority.signature());
+            return new OpenedOrder(decode(order.body()), authority.epoch(), signer, order.body().length);
+        }
+        SignedCommand command = decode(order.body());
+        provisioners.requireInReach(signer, command);
+        if (outcomes.get(command.id()) == null) {
+            provisioners.requireAllowance(signer);
+        }
+        return new OpenedOrder(command, provisioners.issuingAuthority(signer), signer, order.body().length);
+    }
+
+    private void requireAuthority(int epoch, Hash digest, byte[] signature) {
         Topology now = topology;
-        int epoch = signed.authority();
-        require(epoch < now.authorities().size() && now.authorities().get(epoch).key()
-                .signed(SignedCommand.digest(cluster, epoch, signed.body()), signed.signature()),
+        require(epoch < now.authorities().size() && now.authorities().get(epoch).key().signed(digest, signature),
                 () -> "the order is not signed by an authority of this cluster");
         require(epoch >= now.authorityFloor(), () -> "authority " + epoch
                 + " has been retired; use the file that `hawser keys rotate --authority` rewrote");
         require(epoch >= orderFloor, () -> "authority " + epoch + " was reported stolen, and gives no more orders");
+    }
+
+    private SignedCommand decode(byte[] body) {
         try {
-            SignedCommand command = WireReader.whole(signed.body(), SignedCommand::read);
+            SignedCommand command = WireReader.whole(body, SignedCommand::read);
             for (Change change : command.changes()) {
                 require(build.levelOf(change) <= level, () -> "the order needs level " + build.levelOf(change)
                         + ", and the cluster is at level " + level
@@ -159,17 +201,23 @@ final class DirectoryStateMachine {
         }
     }
 
-    private @Nullable SignedCommand openIfValid(DirectoryRecord.Ordered signed) {
+    private @Nullable OpenedOrder openIfNew(DirectoryRecord record) {
         try {
-            return open(signed);
+            OpenedOrder order = open(record);
+            return outcomes.get(order.command().id()) == null ? order : null;
         } catch (CommandRefusedException e) {
             return null;
         }
     }
 
     /** Returns why the order was refused, or null. */
-    private @Nullable String carryOut(SignedCommand command, int authority, Proofs proofs, long index) {
-        Accounts.Edit accounted = accounts.new Edit();
+    private @Nullable String carryOut(OpenedOrder order, Proofs proofs, long index) {
+        SignedCommand command = order.command();
+        int authority = order.authority();
+        if (order.byProvisioner()) {
+            provisioners.charge(Objects.requireNonNull(order.credential()), order.bodyBytes());
+        }
+        Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index);
         ArchiveLocation archiveAfter = archive;
         try {
@@ -177,6 +225,7 @@ final class DirectoryStateMachine {
                 switch (change) {
                     case Change.CreateTenant c -> accounted.create(c);
                     case Change.SetQuota c -> accounted.setQuota(c.tenant(), c.bytesPerSecond());
+                    case Change.SetFrozen c -> accounted.setFrozen(c.tenant(), c.frozen());
                     case Change.IssueCredential c -> accounted.issue(c.credential());
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
                     case Change.AddNode c -> placed.add(c.node(), authority);
@@ -200,6 +249,7 @@ final class DirectoryStateMachine {
         } catch (CommandRefusedException refusal) {
             return refusal.getMessage();
         }
+        provisioners.admit(command.changes(), authority);
         accounted.commit();
         archive = archiveAfter;
         grants.add(index, command.changes());

@@ -126,7 +126,7 @@ public final class Samples {
                 new Change.DrainNode(1), Change.RemoveNode.byForce(2), new Change.RestoreNode(3),
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
-                new Change.Remark("remark"), new Change.EndOrders(),
+                new Change.Remark("remark"), new Change.SetFrozen("tenant", true), new Change.EndOrders(),
                 new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),
                 new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));

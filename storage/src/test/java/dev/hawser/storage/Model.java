@@ -135,6 +135,11 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
             assertNull(store.slot(number, pastEnd));
             assertNull(store.entry(number, pastEnd));
             assertNull(store.run(number, pastEnd));
+            assertEquals(shard.through(shard.committed).entries().stream()
+                    .flatMap(entry -> entry.body() instanceof EventBatch batch && batch.firstVersion() == 1
+                            ? Stream.of(batch.unsequenced().stream())
+                            : Stream.empty())
+                    .distinct().sorted().toList(), store.streams(number, Batches.TENANT, new byte[0], 1000));
             for (String stream : STREAMS) {
                 Store.Head head = shard.through(shard.committed).head(stream);
                 assertEquals(head, store.head(number, Batches.streamKey(stream)));

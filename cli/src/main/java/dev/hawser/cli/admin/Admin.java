@@ -1,21 +1,21 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Calls;
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.Evidence;
+import dev.hawser.admin.Provisioning;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityChain;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.ShardRange;
+import dev.hawser.api.Key;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
-import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
-import dev.hawser.directory.accounts.BearerKey;
-import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
-import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
@@ -27,32 +27,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 
 /** An operator's session with a cluster: it reads the status, and signs and submits orders. Not thread-safe. */
 public final class Admin implements AutoCloseable {
-    /** A tenant to create, with how many shards it has and its quota in bytes a second, or 0 for none. */
-    public record TenantSpec(String name, int width, long bytesPerSecond) {}
+    private interface Step<T, E extends Exception> {
+        T run() throws E;
+    }
 
-    /** A tenant that now exists, with a key that reads and writes it. */
-    public record NewTenant(String tenant, ShardRange shards, String key) {}
-
-    /** A new credential: its name in listings, and its key, which is stored nowhere else. */
-    public record NewCredential(String id, String key) {}
-
-    /** With the longest names, this many tenants and their credentials take half of one entry's limit. */
-    private static final int TENANTS_PER_ORDER = 1000;
-    static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration LEVEL_PATIENCE = Duration.ofSeconds(10);
     private static final Duration RECORD_PATIENCE = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -76,61 +65,35 @@ public final class Admin implements AutoCloseable {
 
     /** Asks every node of the {@linkplain #directory() directory} for its report. */
     public ClusterStatus status() {
-        return await(calls.statusAt(directory()));
+        return permitted(await(calls.statusAt(directory())));
     }
 
     /** The same, even if no majority confirms the directory: for looking at a broken cluster, and mending it. */
     public ClusterStatus survey() {
-        return await(calls.statusAt(evidence.bestDirectory()).thenCompose(calls::lookAgain));
+        return permitted(await(calls.statusAt(asCommand(evidence::bestDirectory)).thenCompose(calls::lookAgain)));
+    }
+
+    /** A provisioner is given the directory and no report, which must not read as if every node were down. */
+    private ClusterStatus permitted(ClusterStatus status) {
+        if (status.reports().isEmpty() && asCommand(calls::isProvisioner)) {
+            throw CliException.of(ErrorCode.FORBIDDEN,
+                    "this needs an admin or monitor credential, not a provisioner's");
+        }
+        return status;
     }
 
     /** The directory as a majority of its members give it. They need not have a leader. */
     public DirectoryView directory() {
-        return evidence.directory();
+        return asCommand(evidence::directory);
     }
 
     Evidence evidence() {
         return evidence;
     }
 
-    /** Creates tenants, a thousand to an order. {@code created} gets each thousand once it has committed. */
-    public void createTenants(List<TenantSpec> tenants, Consumer<List<NewTenant>> created) throws InterruptedException {
-        for (int from = 0; from < tenants.size(); from += TENANTS_PER_ORDER) {
-            List<TenantSpec> batch = tenants.subList(from, Math.min(tenants.size(), from + TENANTS_PER_ORDER));
-            List<BearerKey> keys = batch.stream().map(_ -> new BearerKey(Passes.newKey(RANDOM))).toList();
-            List<Change> changes = new ArrayList<>();
-            for (int i = 0; i < batch.size(); i++) {
-                TenantSpec tenant = batch.get(i);
-                changes.add(new Change.CreateTenant(tenant.name(), Id128.random(RANDOM), tenant.width(),
-                        tenant.bytesPerSecond()));
-                changes.add(new Change.IssueCredential(
-                        Credential.of(keys.get(i).hash(), Access.READ_WRITE, List.of(tenant.name()), "")));
-            }
-            Outcome outcome = carryOut(changes);
-            int shardCount = evidence.lastSeen().shardCount();
-            int first = outcome.firstShard();
-            List<NewTenant> made = new ArrayList<>();
-            for (int i = 0; i < batch.size(); i++) {
-                ShardRange shards = new ShardRange(first, batch.get(i).width(), shardCount);
-                made.add(new NewTenant(batch.get(i).name(), shards, keys.get(i).text(outcome.index())));
-                first = (first + shards.width()) % shardCount;
-            }
-            created.accept(made);
-        }
-    }
-
-    public List<NewTenant> createTenants(List<TenantSpec> tenants) throws InterruptedException {
-        List<NewTenant> created = new ArrayList<>();
-        createTenants(tenants, created::addAll);
-        return created;
-    }
-
-    /** With no {@code tenants}, the credential is for all of them. A node that knows it knows every earlier tenant. */
-    public NewCredential createCredential(Access access, List<String> tenants, String label)
-            throws InterruptedException {
-        BearerKey key = new BearerKey(Passes.newKey(RANDOM));
-        Credential credential = Credential.of(key.hash(), access, tenants, label);
-        return new NewCredential(credential.name(), key.text(order(List.of(new Change.IssueCredential(credential)))));
+    /** Tenants and credentials, under the authority or as a provisioner. */
+    public Provisioning provisioning() {
+        return new Provisioning(client, evidence, this::carryOut);
     }
 
     /** Signs the changes, sends them until their outcome is known, and returns the order's directory index. */
@@ -139,12 +102,20 @@ public final class Admin implements AutoCloseable {
     }
 
     private Outcome carryOut(List<? extends Change> changes) throws InterruptedException {
-        return carryOut(draft(changes));
+        return asCommand(calls::isProvisioner)
+                ? applied(() -> Provisioning.asProvisioner(client, evidence).give(changes))
+                : carryOut(draft(changes));
     }
 
     Outcome carryOut(SignedCommand command) throws InterruptedException {
-        evidence.requireConfirmed();
-        Outcome outcome = submit(command.id(), sign(command));
+        return applied(() -> {
+            evidence.requireConfirmed();
+            return evidence.submit(command.id(), sign(command, LEVEL_PATIENCE));
+        });
+    }
+
+    private static Outcome applied(Step<Outcome, InterruptedException> order) throws InterruptedException {
+        Outcome outcome = asCommand(order);
         if (outcome.refusal() != null) {
             throw CliException.failed(outcome.refusal());
         }
@@ -154,7 +125,7 @@ public final class Admin implements AutoCloseable {
     /** Tries briefly to tell the directory, which may still be down, what was done without it. */
     boolean record(Change change) {
         try {
-            new AdminClient(client.withTimeout(RECORD_PATIENCE)).order(sign(draft(List.of(change))));
+            new AdminClient(client.withTimeout(RECORD_PATIENCE)).order(sign(draft(List.of(change)), RECORD_PATIENCE));
             return true;
         } catch (HawserException unconfirmed) {
             return false;
@@ -173,32 +144,13 @@ public final class Admin implements AutoCloseable {
         return new SignedCommand(id, actor(), System.currentTimeMillis(), List.copyOf(changes));
     }
 
-    private byte[] sign(SignedCommand command) {
+    /** In the name of the profile's credential, if the cluster's level has such orders. */
+    private byte[] sign(SignedCommand command, Duration patience) {
         Authority authority = authority();
-        return command.sign(cluster(), authority.epoch(), authority.signingKey());
-    }
-
-    private Outcome submit(Id128 id, byte[] record) throws InterruptedException {
-        Deadline deadline = new Deadline(ORDER_PATIENCE);
-        try {
-            calls.order(record);
-        } catch (HawserException failure) {
-            // A refusal is one node's word, and that node now holds a signed order.
-            if (failure.code() != ErrorCode.OUTCOME_UNKNOWN && !await(calls.offer(calls.quorum().members(), record))) {
-                throw CliException.of(failure.code(), failure.code() == ErrorCode.FORBIDDEN
-                        ? failure.failure().message()
-                        : "the directory took no order, and `hawser status` says why: " + failure.getMessage());
-            }
-        }
-        do {
-            Optional<Outcome> outcome = evidence.outcome(id);
-            if (outcome.isPresent()) {
-                return outcome.get();
-            }
-            // The node that took the order may have died, or dropped it.
-            await(calls.offer(calls.quorum().members(), record));
-        } while (deadline.pause());
-        throw CliException.unknown("the order may or may not have been committed; `hawser audit` will show which");
+        Key key = Key.parse(profile.key());
+        return key != null && evidence.isPastFirstLevel(patience)
+                ? command.sign(cluster(), key, authority.epoch(), authority.signingKey())
+                : command.sign(cluster(), authority.epoch(), authority.signingKey());
     }
 
     /** Waits briefly until every node that answers has applied an order, and returns those that have not. */
@@ -275,20 +227,15 @@ public final class Admin implements AutoCloseable {
     }
 
     static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof HawserException failure) {
-                throw failedRead(failure);
-            }
-            throw e;
-        }
+        return asCommand(() -> Calls.await(future));
     }
 
-    /** A read that fails has changed nothing, so its outcome is known. */
-    static CliException failedRead(HawserException failure) {
-        return CliException.of(failure.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : failure.code(),
-                failure.failure().message());
+    private static <T, E extends Exception> T asCommand(Step<T, E> step) throws E {
+        try {
+            return step.run();
+        } catch (HawserException failure) {
+            throw CliException.of(failure.code(), failure.failure().message());
+        }
     }
 
     static String actor() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** {@code audit}. */
-@Command(description = "List every order that operators have given, oldest first: who, when, what, and whether it was refused.")
+@Command(description = "List every order, oldest first: which credential gave it, when, what, and whether it was refused.")
 public final class Audit extends AdminCommand {
     record Listed(long index, String time, String actor, int authority, String summary, @Nullable String refusal) {}
 

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.Limits;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Access;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code credential create}. */
-@Command(description = "Create a key for one tenant, for several, or for a service that acts for all. It is shown only once.")
+@Command(description = "Create a key for one tenant, for several, for a service that acts for all, or for a role. It is shown only once.")
 public final class CredentialCreate extends AdminCommand {
     record Created(String id, String key, String access, List<String> tenants) {}
 
@@ -37,11 +38,24 @@ public final class CredentialCreate extends AdminCommand {
     @Option(names = "--admin", description = "Reach every tenant and the cluster's status. Orders also take the authority file.")
     private boolean operator;
 
+    @Option(names = "--provisioner", description = "Create tenants, and manage their keys, quotas and freezes, without the authority. Reads no event.")
+    private boolean provisioner;
+
+    @Option(names = "--monitor", description = "See the cluster's status, and nothing of any tenant.")
+    private boolean monitor;
+
     @Option(names = "--label", paramLabel = "TEXT", description = "A note for `credential list`.")
     private String label = "";
 
     @Option(names = "--out", paramLabel = "FILE", description = "Write a profile that uses the key, ready to hand out.")
     private @Nullable Path out;
+
+    private Access access() {
+        if (provisioner || monitor) {
+            return provisioner ? Access.PROVISIONER : Access.MONITOR;
+        }
+        return operator ? Access.ADMIN : read == write ? Access.READ_WRITE : read ? Access.READ : Access.WRITE;
+    }
 
     private List<String> tenants() {
         return Stream.concat(named.stream(), flagged.stream()).distinct().sorted().toList();
@@ -49,7 +63,12 @@ public final class CredentialCreate extends AdminCommand {
 
     @Override
     protected void checkUsage() {
-        requireUsage(tenants().isEmpty() == (all || operator), "either name tenants, or give --all-tenants or --admin");
+        requireUsage(
+                Stream.of(!tenants().isEmpty(), all || operator, provisioner, monitor).filter(given -> given)
+                        .count() == 1,
+                "either name tenants, or give --all-tenants or --admin, or --provisioner, or --monitor");
+        requireUsage(!(provisioner || monitor) || !(read || write),
+                "a provisioner or monitor neither reads nor writes events");
         requireUsage(!operator || read == write, "an --admin credential both reads and writes");
         String problem = label.isEmpty() ? null : Limits.nameProblem("label", label);
         requireUsage(problem == null, String.valueOf(problem));
@@ -63,9 +82,9 @@ public final class CredentialCreate extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws IOException, InterruptedException {
-        Access access = operator ? Access.ADMIN : read == write ? Access.READ_WRITE : read ? Access.READ : Access.WRITE;
+        Access access = access();
         Profile current = admin.profile().withRetirements(ProfileFile.currentRetirements(admin));
-        Admin.NewCredential created = admin.createCredential(access, tenants(), label);
+        Provisioning.NewCredential created = admin.provisioning().createCredential(access, tenants(), label);
         if (out != null) {
             current.withKey(created.key()).save(out);
         }

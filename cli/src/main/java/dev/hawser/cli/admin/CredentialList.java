@@ -25,10 +25,11 @@ public final class CredentialList extends AdminCommand {
     protected void run(Admin admin) {
         for (Credential each : list(admin, AdminClient::credentials)) {
             List<String> tenants = each.tenants().stream().sorted().toList();
-            if (tenant == null || tenants.isEmpty() || tenants.contains(tenant)) {
-                printRow(new Listed(each.name(), name(each.access()), tenants.isEmpty(), tenants, each.label()),
-                        "%s  %-10s  %s%s".formatted(each.name(), name(each.access()),
-                                tenants.isEmpty() ? "(all tenants)" : String.join(", ", tenants),
+            boolean all = tenants.isEmpty() && !each.access().isRole();
+            if (tenant == null || all || tenants.contains(tenant)) {
+                printRow(new Listed(each.name(), name(each.access()), all, tenants, each.label()),
+                        "%s  %-11s  %s%s".formatted(each.name(), name(each.access()),
+                                all ? "(all tenants)" : String.join(", ", tenants),
                                 each.label().isEmpty() ? "" : "  # " + each.label()));
             }
         }

@@ -1,7 +1,9 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.admin.Spread;
 import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;

@@ -1,7 +1,9 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.DirectoryQuorum;
+import dev.hawser.admin.Evidence;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;

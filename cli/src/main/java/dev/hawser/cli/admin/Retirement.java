@@ -1,7 +1,9 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Spread;
 import dev.hawser.api.Lease;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
@@ -29,7 +31,7 @@ final class Retirement {
     Retirement(Admin admin, Topology topology, long index, Set<Integer> retired, Set<Integer> cutOff) {
         this.admin = admin;
         this.retired = retired;
-        spread = new Spread(admin, topology, index, cutOff);
+        spread = new Spread(admin.evidence(), topology, index, cutOff);
         majorities = StaleMajorities.believingKeys(topology, retired);
     }
 

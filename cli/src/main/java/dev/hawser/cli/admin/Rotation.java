@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.pki.Authority;
@@ -111,7 +112,7 @@ final class Rotation {
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
         Retirement retirement = null;
         while (true) {
-            ClusterStatus status = deadline.outlast(admin::status);
+            ClusterStatus status = Waiting.outlast(deadline, admin::status);
             List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
             start(status, late);
             Topology topology = status.topology();

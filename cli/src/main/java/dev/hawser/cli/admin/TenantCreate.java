@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Names;
+import dev.hawser.admin.Provisioning;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.Limits;
 import dev.hawser.cli.support.CliException;
@@ -67,14 +68,15 @@ public final class TenantCreate extends AdminCommand {
             existing.forEach(names::remove);
         }
         AtomicInteger done = new AtomicInteger();
-        admin.createTenants(names.stream().map(each -> new Admin.TenantSpec(each, width, quota)).toList(), batch -> {
-            batch.forEach(tenant -> show(tenant, names.size() == 1));
-            terminal().flush();
-            terminal().progress("created " + done.addAndGet(batch.size()) + " of " + names.size() + " tenants");
-        });
+        admin.provisioning().createTenants(
+                names.stream().map(each -> new Provisioning.TenantSpec(each, width, quota)).toList(), batch -> {
+                    batch.forEach(tenant -> show(tenant, names.size() == 1));
+                    terminal().flush();
+                    terminal().progress("created " + done.addAndGet(batch.size()) + " of " + names.size() + " tenants");
+                });
     }
 
-    private void show(Admin.NewTenant tenant, boolean alone) {
+    private void show(Provisioning.NewTenant tenant, boolean alone) {
         printRow(new Created(tenant.tenant(), tenant.shards().shards(), tenant.key()), alone
                 ? "Created tenant " + tenant.tenant() + " on " + Names.shards(tenant.shards().shards()) + ". Its key: "
                         + tenant.key()
@@ -115,10 +117,8 @@ public final class TenantCreate extends AdminCommand {
     }
 
     private static void add(Set<String> names, String name, String where) {
-        String problem = Limits.newNameProblem("tenant name", name);
+        String problem = Provisioning.nameProblem(name);
         requireUsage(problem == null, where + problem);
-        // A tenant cannot be deleted or renamed, and such a name is nearly always a slip.
-        requireUsage(name.equals(name.strip()), where + "the tenant name begins or ends with a blank or a line break");
         requireUsage(names.add(name), where + name + " is named twice");
     }
 }

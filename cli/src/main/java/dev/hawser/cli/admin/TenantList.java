@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.TenantInfo;
@@ -9,17 +10,19 @@ import picocli.CommandLine.Command;
 /** {@code tenant list}. */
 @Command(description = "List the tenants, one to a line.")
 public final class TenantList extends AdminCommand {
-    record Listed(String tenant, List<Integer> shards, long quota) {}
+    record Listed(String tenant, List<Integer> shards, long quota,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean frozen) {}
 
     @Override
     protected void run(Admin admin) {
         for (TenantInfo tenant : list(admin, AdminClient::tenants)) {
             List<Integer> shards = tenant.shards().shards();
-            printRow(new Listed(tenant.name(), shards, tenant.bytesPerSecond()),
+            printRow(new Listed(tenant.name(), shards, tenant.bytesPerSecond(), tenant.frozen()),
                     "%-32s %s".formatted(tenant.name(), Names.shards(shards))
                             + (tenant.bytesPerSecond() == 0
                                     ? ""
-                                    : ", at most " + tenant.bytesPerSecond() + " bytes/s"));
+                                    : ", at most " + tenant.bytesPerSecond() + " bytes/s")
+                            + (tenant.frozen() ? ", frozen" : ""));
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.directory.records.Change;
-import java.util.List;
+import dev.hawser.admin.Provisioning;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -10,8 +9,6 @@ import picocli.CommandLine.Parameters;
 public final class TenantQuota extends AdminCommand {
     record Changed(String tenant, long quota) {}
 
-    private static final long MOST = 1L << 40;
-
     @Parameters(index = "0", paramLabel = "NAME", description = "The tenant.")
     private String name = "";
 
@@ -19,7 +16,8 @@ public final class TenantQuota extends AdminCommand {
     private long quota;
 
     static void checkQuota(long quota) {
-        requireUsage(quota >= 0 && quota <= MOST, "a quota is from 0 (no limit) to " + MOST + " bytes a second");
+        String problem = Provisioning.quotaProblem(quota);
+        requireUsage(problem == null, String.valueOf(problem));
     }
 
     @Override
@@ -29,7 +27,7 @@ public final class TenantQuota extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        admin.order(List.of(new Change.SetQuota(name, quota)));
+        admin.provisioning().setQuota(name, quota);
         printRow(new Changed(name, quota),
                 "Tenant " + name + (quota == 0 ? " has no quota." : " may append " + quota + " bytes a second."));
     }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Deadline;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.admin.Names;
 import dev.hawser.cli.support.CliException;
@@ -9,6 +10,7 @@ import dev.hawser.protocol.Shards;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The options of a command whose order goes on in the cluster, whether or not the command waits for it. */
@@ -23,11 +25,24 @@ final class Waiting {
         return new Deadline(Duration.ofSeconds(noWait ? 0 : seconds));
     }
 
+    /** Looks at the cluster for a loop that waits, which an outage shorter than the wait must not end. */
+    static <T> T outlast(Deadline deadline, Supplier<T> look) throws InterruptedException {
+        while (true) {
+            try {
+                return look.get();
+            } catch (CliException failure) {
+                if (!failure.isPassing() || !deadline.pause()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     /** Waits until the generations that were ordered at {@code index} or before have taken over these shards. */
     void forMoves(Admin admin, long index, Collection<Integer> shards, Terminal terminal) throws InterruptedException {
         Deadline deadline = deadline();
         while (!noWait) {
-            DirectoryView view = deadline.outlast(admin::directory);
+            DirectoryView view = outlast(deadline, admin::directory);
             List<Integer> left = shards.stream()
                     .filter(shard -> view.version() < index || awaits(view.topology().placement(shard), index))
                     .toList();

@@ -54,6 +54,11 @@ public final class Terminal {
         return copied == 0 ? text : safe.append(text, copied, text.length()).toString();
     }
 
+    /** Whether {@link #progress} shows anything. */
+    public boolean isScreen() {
+        return screen;
+    }
+
     public InputStream in() {
         return in;
     }

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,7 @@ import dev.hawser.client.Profile;
 import dev.hawser.client.ReadOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,113 @@ class AccountsTest {
                 .contains("{\"tenant\":\"wide\",\"shards\":" + created.get("shards") + ",\"quota\":5000}"));
         String audit = cluster.ok("audit").out();
         assertTrue(audit.contains("(refused: tenant wide already exists)") && audit.contains("quota of wide"), audit);
+    }
+
+    private OperatedCluster.Ran as(Path profile, String line) {
+        return cluster.run(profile, EVENT, line);
+    }
+
+    @Test
+    void aProvisionerMakesTenantsThatCanBeProvedAndSeesNoOthers(@TempDir Path dir) throws IOException {
+        Path signup = dir.resolve("signup.profile");
+        String id = cluster.ok("credential create --provisioner --label signup --json --out " + signup).json().get("id")
+                .asText();
+        cluster.ok("tenant create house");
+        Path guest = dir.resolve("guest.profile");
+        for (String line : List.of("tenant create guest --shards 2", "tenant quota guest 90000",
+                "credential create guest --out " + guest)) {
+            assertEquals("", as(signup, line).err(), line);
+        }
+        assertEquals(0, as(guest, "append guest s").exit());
+        Path receipt = Files.writeString(dir.resolve("receipt.json"), as(guest, "receipt guest s 1").out());
+        cluster.ok("verify " + receipt);
+        assertTrue(cluster.ok("audit").out().contains(id + " (signup): create tenant guest"));
+        for (String listing : List.of("tenant list", "credential list", "audit")) {
+            String seen = as(signup, listing).out();
+            assertTrue(seen.contains("guest") && !seen.contains("house") && !seen.contains("admin"), seen);
+        }
+        for (String line : List.of("read guest s", "append guest s", "stream list guest", "credential create house",
+                "credential create --admin", "credential create --all-tenants", "tenant freeze house", "status",
+                "node drain 1")) {
+            assertEquals(1, as(signup, line).exit(), line);
+        }
+        cluster.ok("credential revoke " + id);
+        assertEquals(1, as(signup, "tenant create late").exit());
+    }
+
+    @Test
+    void aMonitorSeesTheStatusAndNothingElse(@TempDir Path dir) {
+        Path monitor = dir.resolve("monitor.profile");
+        cluster.ok("credential create --monitor --out " + monitor);
+        cluster.ok("tenant create watched");
+        assertEquals(0, as(monitor, "status --json").exit());
+        for (String line : List.of("read watched s", "read --all-tenants", "append watched s", "stream list watched",
+                "tenant list", "credential list", "audit", "tenant create more", "credential create --monitor",
+                "tenant freeze watched")) {
+            assertEquals(1, as(monitor, line).exit(), line);
+        }
+    }
+
+    @Test
+    void aFrozenTenantTakesNothingNewAndStillAnswersRetries() {
+        cluster.ok("tenant create debtor");
+        assertEquals(0, as(cluster.profile, "append debtor s --id first").exit());
+        cluster.ok("tenant freeze debtor");
+        assertTrue(as(cluster.profile, "append debtor s --json").err().contains("\"code\":\"frozen\""));
+        assertTrue(as(cluster.profile, "append debtor s --id first").out().contains("already there as version 1"));
+        assertTrue(cluster.ok("read debtor --position mailer").out().contains("first"));
+        assertFalse(cluster.ok("read debtor --position mailer").out().contains("first"));
+        assertTrue(cluster.ok("tenant list").out().contains(", frozen"));
+        cluster.ok("tenant unfreeze debtor");
+        assertEquals(0, as(cluster.profile, "append debtor s --expect 1").exit());
+        assertEquals("2\ts\n", cluster.ok("stream list debtor").out());
+    }
+
+    private static String lines(String tenant, int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(n -> "{\"tenant\": \"%s\", \"stream\": \"s%d\", \"id\": %d, \"data\": %d}\n"
+                        .formatted(tenant, n % 3, n, n))
+                .collect(Collectors.joining());
+    }
+
+    private OperatedCluster.Ran importing(String file, String flags) {
+        return cluster.run(cluster.profile, file.getBytes(StandardCharsets.UTF_8), "import - --json" + flags);
+    }
+
+    @Test
+    void anImportStopsAtABadLineAndGoesOnInOrderOnceItIsMended() throws IOException {
+        cluster.ok("tenant create moved --shards 2");
+        String start = lines("moved", 0, 2500);
+        assertTrue(
+                importing(start + "{\"tenant\": 1,\n" + lines("moved", 2501, 4000), "").err().contains("line 2501: "));
+        String other = lines("moved", 2700, 2701).replace("2700}", "0}");
+        String conflict = importing(lines("moved", 0, 3000) + other + lines("moved", 3000, 4000), "").err();
+        assertTrue(conflict.contains("id_conflict") && conflict.contains("line 3001: "), conflict);
+        assertEquals(1000, cluster.ok("read moved s0").out().lines().count());
+        assertTrue(importing(start + lines("nobody", 0, 9), "").err().contains("line 2501: "));
+
+        // A line that is there twice is stored once.
+        String whole = lines("moved", 0, 3900) + lines("moved", 3897, 4000);
+        assertEquals(4003, importing(whole, "").json().get("events").asInt());
+        assertEquals(0, importing(whole, "").json().get("written").asInt());
+        assertEquals(IntStream.range(0, 4000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(),
+                cluster.ok("read moved s0 --json").json().findValuesAsText("id"));
+    }
+
+    @Test
+    void anImportTakesAFileAsPeopleSaveIt() throws IOException {
+        String clean = lines("t", 0, 3);
+        for (String file : List.of("\uFEFF" + clean, clean.replace("\n", "\r\n"), clean.replace("\n", "\r"),
+                clean.strip(),
+                "\n" + clean.replace("\n", " \n\t\n"))) {
+            assertEquals("{\"events\":3,\"bad\":0}", importing(file, " --check").out().strip());
+        }
+        String timed = clean.replace("{", "{\"time\": {}, ");
+        assertEquals(0, importing(timed, " --check --ignore time").exit());
+        Map.of(timed, "--ignore", "[" + clean, "line 1: this is a JSON array", "\r\n\r\n{\r\n",
+                "line 3: an object goes on",
+                clean.replace("\"id\": 1, ", ""), "line 2: the line needs an id", "x".repeat(3 << 20), "longer than")
+                .forEach((file, cause) -> assertTrue(importing(file, " --check").err().contains(cause), cause));
     }
 
     @Test

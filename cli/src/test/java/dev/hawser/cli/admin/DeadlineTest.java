@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.hawser.admin.Deadline;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;
 import java.time.Duration;
@@ -14,10 +15,10 @@ class DeadlineTest {
     @Test
     void aWaitOutlastsAnOutageButNotItsLimitOrARefusal() throws InterruptedException {
         Deadline minute = new Deadline(Duration.ofMinutes(1));
-        assertEquals(3, minute.outlast(failingTwice(ErrorCode.UNAVAILABLE)));
-        assertThrows(CliException.class, () -> minute.outlast(failingTwice(ErrorCode.UNAUTHENTICATED)));
+        assertEquals(3, Waiting.outlast(minute, failingTwice(ErrorCode.UNAVAILABLE)));
+        assertThrows(CliException.class, () -> Waiting.outlast(minute, failingTwice(ErrorCode.UNAUTHENTICATED)));
         assertThrows(CliException.class,
-                () -> new Deadline(Duration.ZERO).outlast(failingTwice(ErrorCode.UNAVAILABLE)));
+                () -> Waiting.outlast(new Deadline(Duration.ZERO), failingTwice(ErrorCode.UNAVAILABLE)));
     }
 
     private static Supplier<Integer> failingTwice(ErrorCode code) {

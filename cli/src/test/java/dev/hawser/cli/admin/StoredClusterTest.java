@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.admin.Deadline;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.admin.OperatedCluster.Ran;
@@ -101,6 +102,7 @@ abstract class StoredClusterTest {
             assertTrue(repeat.path("duplicate").asBoolean(), repeat::toString);
             assertEquals(stored.token, repeat.path("token").asText());
         }
+        assertTrue(cluster.ok("stream list acme").out().lines().anyMatch("4\taccount-7"::equals));
         assertAllNumbersAt(NODES);
         assertCursorsResume();
         assertEquals(3, cluster.ok("read acme --position reader").out().lines().count());

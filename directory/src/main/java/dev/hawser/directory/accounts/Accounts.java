@@ -9,6 +9,8 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -37,12 +39,27 @@ public final class Accounts {
         return nextShard;
     }
 
+    /** Whether a credential, revoked or not, names only tenants that provisioners made. */
+    public boolean isProvisioned(Credential credential) {
+        return !credential.tenants().isEmpty() && credential.tenants().stream().allMatch(this::isProvisioned);
+    }
+
+    boolean isProvisioned(String name) {
+        Tenant tenant = tenants.get(name);
+        return tenant != null && tenant.provisioned();
+    }
+
     /** The changes of one order, which nobody sees until {@link #commit()}. */
     public final class Edit {
         private final Map<String, Tenant> newTenants = new LinkedHashMap<>();
         private final Map<Long, Credential> newCredentials = new LinkedHashMap<>();
         private int cursor = nextShard;
         private int count = tree.size();
+        private final boolean byProvisioner;
+
+        public Edit(boolean byProvisioner) {
+            this.byProvisioner = byProvisioner;
+        }
 
         public void create(Change.CreateTenant change) {
             String name = change.name();
@@ -59,18 +76,33 @@ public final class Accounts {
                     ? singleShards.computeIfAbsent(cursor, first -> new ShardRange(first, 1, shardCount))
                     : new ShardRange(cursor, change.width(), shardCount);
             cursor = (cursor + change.width()) % shardCount;
-            newTenants.put(name, new Tenant(name, change.id(), range, change.bytesPerSecond(), count++));
+            // Two tenants with one id would share their streams, so a provisioner does not choose it.
+            Id128 id = byProvisioner
+                    ? Id128.of(Sha256.of(change.id().write(Domain.TENANT_ID.begin()).string(name)))
+                    : change.id();
+            newTenants.put(name,
+                    new Tenant(name, id, range, change.bytesPerSecond(), count++, byProvisioner, Tenant.Freeze.NONE));
         }
 
         public void setQuota(String name, long bytesPerSecond) {
+            newTenants.put(name, tenant(name).withQuota(bytesPerSecond));
+        }
+
+        public void setFrozen(String name, boolean frozen) {
             Tenant tenant = tenant(name);
-            newTenants.put(name,
-                    new Tenant(tenant.name(), tenant.id(), tenant.shards(), bytesPerSecond, tenant.number()));
+            if (byProvisioner && tenant.freeze() == Tenant.Freeze.BY_AUTHORITY) {
+                require(frozen, () -> "an operator froze tenant " + name + ", so only an operator can unfreeze it");
+            } else {
+                Tenant.Freeze by = byProvisioner ? Tenant.Freeze.BY_PROVISIONER : Tenant.Freeze.BY_AUTHORITY;
+                newTenants.put(name, tenant.with(frozen ? by : Tenant.Freeze.NONE));
+            }
         }
 
         public void issue(Credential asked) {
             require(credential(asked.id()) == null, () -> "credential " + asked.name() + " already exists");
             require(!asked.admin() || asked.tenants().isEmpty(), () -> "an admin credential is for all tenants");
+            require(!asked.access().isRole() || asked.tenants().isEmpty(),
+                    () -> "a provisioner or monitor names no tenant");
             // Sorted, so that every node names the same missing tenant. The tenants' own strings are shared.
             String[] names = asked.tenants().stream().sorted().map(name -> tenant(name).name()).toArray(String[]::new);
             newCredentials.put(asked.id(), new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),

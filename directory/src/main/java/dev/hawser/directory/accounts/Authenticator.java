@@ -9,6 +9,7 @@ import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.Memo;
 import dev.hawser.wire.WireReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the credential that a key or a pass proves. A pass costs one signature check, not one for each request. */
@@ -43,14 +44,20 @@ public final class Authenticator {
         if (pass == null) {
             return null;
         }
-        Id128 hash = BearerKey.hash(pass.name());
-        Credential credential = inForce(hash);
-        if (credential == null || !WireReader.whole(pass.publicKey(), VerifyingKey::read)
-                .signed(WireReader.whole(pass.digest(cluster.toString()), Hash::read), pass.signature())) {
-            return null;
+        Credential credential = signer(pass.name(), WireReader.whole(pass.digest(cluster.toString()), Hash::read),
+                pass.signature());
+        if (credential != null) {
+            verified.put(text, new Id128(credential.id(), credential.check()));
         }
-        verified.put(text, hash);
         return credential;
+    }
+
+    /** The credential with this {@link Key#name()}, if it is in force and made the signature. */
+    public @Nullable Credential signer(byte[] name, Hash digest, byte[] signature) {
+        Credential credential = inForce(BearerKey.hash(name));
+        return credential != null && WireReader
+                .whole(Arrays.copyOfRange(name, Key.NAME_BYTES - Key.PUBLIC_BYTES, Key.NAME_BYTES), VerifyingKey::read)
+                .signed(digest, signature) ? credential : null;
     }
 
     private @Nullable Credential inForce(Id128 hash) {

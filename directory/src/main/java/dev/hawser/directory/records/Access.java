@@ -6,7 +6,21 @@ import java.util.List;
 public enum Access {
     READ, WRITE, READ_WRITE,
     /** Reads and writes every tenant, and sees the cluster's status. Orders also take the authority's key. */
-    ADMIN, REVOKED;
+    ADMIN, REVOKED,
+    /** Signs its own orders, for the tenants that provisioners have made. It reads and writes no event. */
+    PROVISIONER,
+    /** Sees the cluster's status, and nothing of any tenant. */
+    MONITOR;
 
     static final List<Access> ALL = List.of(values());
+
+    /** Whether it is for the events of tenants, and nothing else. */
+    public boolean isForEvents() {
+        return this == READ || this == WRITE || this == READ_WRITE;
+    }
+
+    /** Whether it is a part of an operator's rights, with none to events. */
+    public boolean isRole() {
+        return this == PROVISIONER || this == MONITOR;
+    }
 }

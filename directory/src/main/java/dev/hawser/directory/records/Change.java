@@ -24,6 +24,9 @@ public sealed interface Change {
 
     record SetQuota(String tenant, long bytesPerSecond) implements Change {}
 
+    /** While a tenant is frozen, its shards' leaders propose none of its new events. */
+    record SetFrozen(String tenant, boolean frozen) implements Change {}
+
     record IssueCredential(Credential credential) implements Change {}
 
     record RevokeCredential(long id) implements Change {}
@@ -96,6 +99,7 @@ public sealed interface Change {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
                     .number(c.bytesPerSecond());
             case SetQuota c -> out.u8(1).string(c.tenant()).number(c.bytesPerSecond());
+            case SetFrozen c -> out.u8(20).string(c.tenant()).bool(c.frozen());
             case IssueCredential c -> c.credential().write(out.u8(2));
             case RevokeCredential c -> out.u8(3).i64(c.id());
             case AddNode c -> c.node().write(out.u8(4));
@@ -133,6 +137,7 @@ public sealed interface Change {
             case 14 -> new EndOrders();
             case 15 -> new RaiseLevel(in.smallNumber(), in.list(Integer.MAX_VALUE, Seal::read));
             case 16 -> new SetArchive(ArchiveLocation.read(in));
+            case 20 -> new SetFrozen(in.string(), in.bool());
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -142,6 +147,7 @@ public sealed interface Change {
         return switch (this) {
             case CreateTenant c -> "create tenant " + c.name();
             case SetQuota c -> "set the quota of " + c.tenant() + " to " + c.bytesPerSecond() + " bytes/s";
+            case SetFrozen c -> (c.frozen() ? "freeze" : "unfreeze") + " tenant " + c.tenant();
             case IssueCredential c -> "create credential " + c.credential().name();
             case RevokeCredential c -> "revoke credential " + HexFormat.of().toHexDigits(c.id());
             case AddNode c -> "add node " + c.node().id();

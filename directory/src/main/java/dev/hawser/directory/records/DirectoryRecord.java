@@ -1,6 +1,10 @@
 package dev.hawser.directory.records;
 
+import dev.hawser.api.Key;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.trust.HeadCertificate;
@@ -13,6 +17,23 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DirectoryRecord {
     /** The body is decoded only once its signature has been checked. */
     record Ordered(int authority, byte[] body, byte[] signature) implements DirectoryRecord {}
+
+    /**
+     * An order that names the credential which gave it. That signs it, and so does the authority unless it is a
+     * provisioner's. Both sign the name, so nobody can swap it or take it off.
+     *
+     * @param keyName the credential's {@link dev.hawser.api.Key#name()}
+     */
+    record NamedOrder(byte[] keyName, byte[] body, byte[] signature,
+            @Nullable Countersignature byAuthority) implements DirectoryRecord {
+        public record Countersignature(int epoch, byte[] signature) {}
+
+        /** What both sign. {@code authority} is its epoch, or null if the credential signs alone. */
+        public static Hash digest(Hash cluster, byte[] keyName, @Nullable Integer authority, byte[] body) {
+            return Sha256.of(cluster.write(Domain.NAMED_ORDER.begin()).bytes(keyName)
+                    .number(authority == null ? 0 : authority + 1L), body);
+        }
+    }
 
     /** A generation has taken over its shard. */
     record Settled(Checkpoint checkpoint) implements DirectoryRecord {}
@@ -33,6 +54,8 @@ public sealed interface DirectoryRecord {
         WireWriter out = new WireWriter();
         switch (this) {
             case Ordered r -> out.u8(0).number(r.authority()).bytes(r.body()).raw(r.signature());
+            case NamedOrder r -> out.u8(8).raw(r.keyName()).bytes(r.body()).raw(r.signature()).optional(r.byAuthority(),
+                    (signed, to) -> to.number(signed.epoch()).raw(signed.signature()));
             case Settled r -> r.checkpoint().write(out.u8(1));
             case Absence r -> r.reporter().write(out.u8(2).number(r.node()).number(r.version()));
             case KeyInUse r -> r.seal().write(out.u8(3));
@@ -52,6 +75,9 @@ public sealed interface DirectoryRecord {
                 case 3 -> new KeyInUse(Seal.read(in));
                 case 4 -> new Endorsement(in.number(), Seal.read(in));
                 case 5 -> new Certified(HeadCertificate.read(in));
+                case 8 -> new NamedOrder(in.raw(Key.NAME_BYTES), in.bytes(), in.raw(SigningKey.SIGNATURE_BYTES),
+                        in.optional(from -> new NamedOrder.Countersignature(from.smallNumber(),
+                                from.raw(SigningKey.SIGNATURE_BYTES))));
                 default -> throw new MalformedException("unknown record");
             });
         } catch (MalformedException e) {

@@ -1,5 +1,6 @@
 package dev.hawser.directory.records;
 
+import dev.hawser.api.Key;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
@@ -13,20 +14,38 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * An operator's changes, applied all or not at all. Every node checks the authority's signature for itself, so no node
- * and no bearer key can change the directory.
+ * An operator's changes, applied all or not at all. Every node checks the signatures for itself, so no node can
+ * change the directory, and no key but a provisioner's.
  *
  * @param id random; an order is applied once, however often it is sent
- * @param actor who ran it, on the word of whoever holds the authority's key
+ * @param actor who ran it, on the word of whoever holds the authority's key. From the second level it is not shown.
  */
 public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change> changes) {
     static final int MAX_CHANGES = 1 << 17;
 
-    /** The record to submit to the directory's leader. */
+    /** The record to submit to the directory's leader, in the name of an admin credential. It needs the second level. */
+    public byte[] sign(Hash cluster, Key admin, int authority, SigningKey key) {
+        byte[] body = body();
+        Hash digest = DirectoryRecord.NamedOrder.digest(cluster, admin.name(), authority, body);
+        return new DirectoryRecord.NamedOrder(admin.name(), body, SigningKey.fromSeed(admin.seed()).sign(digest),
+                new DirectoryRecord.NamedOrder.Countersignature(authority, key.sign(digest))).encode();
+    }
+
+    /** The same for a provisioner, whose order's id must begin with its credential's. */
+    public byte[] sign(Hash cluster, Key provisioner) {
+        byte[] body = body();
+        Hash digest = DirectoryRecord.NamedOrder.digest(cluster, provisioner.name(), null, body);
+        return new DirectoryRecord.NamedOrder(provisioner.name(), body,
+                SigningKey.fromSeed(provisioner.seed()).sign(digest), null).encode();
+    }
+
+    private byte[] body() {
+        return id.write(new WireWriter()).string(actor).number(timeMillis).list(changes, Change::write).toBytes();
+    }
+
+    /** The same with no credential: for the first level, and for an operator who is locked out. */
     public byte[] sign(Hash cluster, int authority, SigningKey key) {
-        WireWriter out = new WireWriter();
-        id.write(out).string(actor).number(timeMillis).list(changes, Change::write);
-        byte[] body = out.toBytes();
+        byte[] body = body();
         return new DirectoryRecord.Ordered(authority, body, key.sign(digest(cluster, authority, body))).encode();
     }
 

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * given. Past generations count, because a client or a node that is cut off may know no newer one.
  */
 public final class StaleMajorities {
+    /** A node that has not heard from a majority of a shard for this long serves none of it. */
+    public static final long CUT_OFF_MILLIS = 30_000;
+
     /** A generation of members, and the nodes that a majority of it could mislead. */
     private record Group(List<Integer> voters, Set<Integer> believers) {}
 

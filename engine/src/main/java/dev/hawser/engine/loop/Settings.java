@@ -1,5 +1,6 @@
 package dev.hawser.engine.loop;
 
+import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.protocol.crypto.SealChecker;
 import java.util.concurrent.TimeUnit;
 
@@ -24,7 +25,7 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
     /** By the operator's clock, how long a node that is cut off or paused may go on honouring keys. */
-    public static final long CUT_OFF_MILLIS = 30_000;
+    public static final long CUT_OFF_MILLIS = StaleMajorities.CUT_OFF_MILLIS;
     /** About a second of one core's work. A longer queue only delays refusals, and loads the collector. */
     private static final long SMALL_QUEUE_BYTES = 4 << 20;
 

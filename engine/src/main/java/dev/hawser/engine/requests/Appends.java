@@ -94,7 +94,7 @@ public final class Appends implements HostedShard.Listener {
         }
         if (shard.isDropped() || !shard.replica.takesProposals()) {
             redirect(append);
-        } else if (!isRepeat(append)) {
+        } else if (!isRepeat(append) && !isFrozen(append)) {
             PendingAppend newest = proposals.newest(append.unsequenced.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
@@ -103,6 +103,17 @@ public final class Appends implements HostedShard.Listener {
                 conflict(append, newest);
             }
         }
+    }
+
+    /** If so, the append is dealt with. A deposed leader may not know that its events are stored, so it proves itself first. */
+    private boolean isFrozen(PendingAppend append) {
+        boolean frozen = append.isFrozen(loop.directory);
+        if (frozen && append.provedFresh) {
+            append.refuse(ErrorCode.FROZEN, "the tenant is frozen, and takes no new events");
+        } else if (frozen) {
+            retryWhenFresh(append);
+        }
+        return frozen;
     }
 
     /** Applies the rules that depend on what the stream holds. */

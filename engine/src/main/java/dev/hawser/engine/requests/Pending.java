@@ -33,9 +33,13 @@ class Pending {
         answer(Reply.Failure.of(code, message));
     }
 
+    final boolean hasDirectoryChanged() {
+        return directory.version() != checkedAtVersion;
+    }
+
     /** Refuses the request if its credential has been revoked while it waited, and returns whether it may go on. */
     final boolean isStillAllowed() {
-        if (key != null && directory.version() != checkedAtVersion && directory.authenticate(key) == null) {
+        if (key != null && hasDirectoryChanged() && directory.authenticate(key) == null) {
             answer(RequestHandler.UNAUTHENTICATED);
         }
         return !answered;

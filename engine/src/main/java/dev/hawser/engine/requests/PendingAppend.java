@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.pools.Payer;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingAppend extends Pending {
     /** Null for the node's own appends, which do not queue. */
     final @Nullable Payer tenant;
+    private final @Nullable Tenant owner;
     /** What it counts for in the queue. */
     final long bytes;
     final long expectedVersion;
@@ -43,6 +45,7 @@ public final class PendingAppend extends Pending {
         super(loop.directory, null, 0, reply);
         this.unsequenced = unsequenced;
         tenant = null;
+        owner = null;
         bytes = 0;
         expectedVersion = Request.Append.ANY_VERSION;
         bytesPerSecond = 0;
@@ -55,10 +58,17 @@ public final class PendingAppend extends Pending {
         unsequenced = new UnsequencedAppend(owner.id(), owner.name(), request.stream(),
                 Id128.random(loop.platform.random()), request.events());
         tenant = Payer.tenant(owner.name());
+        this.owner = owner;
         this.bytes = bytes;
         expectedVersion = request.expectedVersion();
         bytesPerSecond = Math.ceilDiv(owner.bytesPerSecond(), owner.shards().width());
         deadline = loop.platform.nanos() + loop.timeouts.request();
+    }
+
+    /** By this node's directory as it is now. A frozen tenant's readers can still save their positions. */
+    boolean isFrozen(Directory directory) {
+        Tenant now = owner == null || !hasDirectoryChanged() ? owner : directory.tenant(owner.name());
+        return now != null && now.frozen() && !PositionSaves.isSave(unsequenced);
     }
 
     /** The version at which the stream must be for {@link #unsequenced} to be written. */

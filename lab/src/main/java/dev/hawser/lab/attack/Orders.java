@@ -1,6 +1,7 @@
 package dev.hawser.lab.attack;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -48,7 +49,8 @@ final class Orders {
     }
 
     private static void revoke(Admin admin, long second, String tenant) throws Exception {
-        Admin.NewCredential credential = admin.createCredential(Access.READ_WRITE, List.of(tenant), "");
+        Provisioning.NewCredential credential = admin.provisioning().createCredential(Access.READ_WRITE,
+                List.of(tenant), "");
         Request request = new Request.Locate(credential.key(), tenant);
         time(admin, second, 0, new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(credential.id())),
                 node -> admin.client().atNode(node).send(request).join() instanceof Reply.Failure failure

@@ -168,7 +168,7 @@ public final class BenchCommand extends HawserCommand {
         String key = client.key();
         if (tenantSet == null) {
             tenants.create(admin, load.widths(workload, shardCount), terminal());
-            key = admin.createCredential(Access.READ_WRITE, List.of(), tenants.name()).key();
+            key = admin.provisioning().createCredential(Access.READ_WRITE, List.of(), tenants.name()).key();
         }
         return new Streams(workload, tenants.names(), tenants.locate(client.withKey(key)), key, unique + "-",
                 new Payloads(payloadSeed));

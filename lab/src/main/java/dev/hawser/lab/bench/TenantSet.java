@@ -1,5 +1,6 @@
 package dev.hawser.lab.bench;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -32,8 +33,9 @@ record TenantSet(String name, int size) {
     void create(Admin admin, int[] widths, Terminal terminal) throws InterruptedException {
         List<String> names = names();
         AtomicInteger made = new AtomicInteger();
-        admin.createTenants(
-                IntStream.range(0, size).mapToObj(i -> new Admin.TenantSpec(names.get(i), widths[i], 0)).toList(),
+        admin.provisioning().createTenants(
+                IntStream.range(0, size).mapToObj(i -> new Provisioning.TenantSpec(names.get(i), widths[i], 0))
+                        .toList(),
                 batch -> terminal.progress("made " + made.addAndGet(batch.size()) + " of " + size + " tenants"));
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 interface Backend {
     /** How this node's copy of the directory sees a key. Requests are authorised by whoever serves them. */
     enum Caller {
-        STRANGER, KNOWN, ADMIN
+        STRANGER, KNOWN, MONITOR, ADMIN
     }
 
     /** The cluster's id, to which cursors are bound. */

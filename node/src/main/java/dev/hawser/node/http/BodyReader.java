@@ -68,23 +68,28 @@ final class BodyReader {
     }
 
     static <T> T read(byte[] bytes, Shape<T> shape) {
+        return read("the body", bytes, shape);
+    }
+
+    /** {@code whole} is what a refusal calls the bytes. */
+    static <T> T read(String whole, byte[] bytes, Shape<T> shape) {
         String notText = NotText.problem(bytes);
         if (notText != null) {
-            throw Problem.badRequest("the body is " + notText);
+            throw Problem.badRequest(whole + " is " + notText);
         }
         int start = ByteOrderMark.end(bytes);
         try (JsonParser parser = PARSERS.of(bytes, start)) {
             BodyReader body = new BodyReader(bytes, start, parser);
             if (parser.nextToken() == null) {
-                throw Problem.badRequest("the body is empty; send a JSON object");
+                throw Problem.badRequest(whole + " is empty; send a JSON object");
             }
             T value = shape.read(body);
             if (parser.nextToken() != null) {
-                throw body.refuse("more follows the body's closing brace; send one JSON object");
+                throw body.refuse("more follows " + whole + "'s closing brace; send one JSON object");
             }
             return value;
         } catch (JsonProcessingException e) {
-            throw Problem.badRequest(PARSERS.explain(bytes, start, e, "the body is not valid JSON: "));
+            throw Problem.badRequest(PARSERS.explain(bytes, start, e, whole + " is not valid JSON: "));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -116,15 +121,28 @@ final class BodyReader {
         return parser.getText();
     }
 
+    /** Also takes a whole number, as a database's key often is. */
+    String stringOrNumber(String what) throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NUMBER_INT) ? parser.getText() : string(what);
+    }
+
     /** An expected version, where null means any. */
     long version(String what) throws IOException {
         if (isNull()) {
             return Request.Append.ANY_VERSION;
         }
+        return number(what, "; leave it out to accept any version");
+    }
+
+    long count(String what) throws IOException {
+        return number(what, "");
+    }
+
+    private long number(String what, String advice) throws IOException {
         require(parser.hasToken(JsonToken.VALUE_NUMBER_INT), what, "a whole number");
         if (parser.getTextLength() > Target.MAX_DIGITS || parser.getLongValue() < 0) {
             throw refuse(what + " must be 0 or more, in at most " + Target.MAX_DIGITS
-                    + " digits; leave it out to accept any version");
+                    + " digits" + advice);
         }
         return parser.getLongValue();
     }

@@ -141,6 +141,7 @@ public final class HttpServer implements AutoCloseable {
         api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
                 .add("GET", "/status", new StatusEndpoint(backend, client));
+        new ProvisioningEndpoints(backend, client).addTo(api.endpoints());
         return api;
     }
 
@@ -149,7 +150,11 @@ public final class HttpServer implements AutoCloseable {
         @Override
         public Caller identify(String key) {
             Credential credential = Pass.isOne(key) ? null : directory.authenticate(key);
-            return credential == null ? Caller.STRANGER : credential.admin() ? Caller.ADMIN : Caller.KNOWN;
+            return credential == null ? Caller.STRANGER : switch (credential.access()) {
+                case ADMIN -> Caller.ADMIN;
+                case MONITOR -> Caller.MONITOR;
+                default -> Caller.KNOWN;
+            };
         }
 
         @Override

@@ -10,7 +10,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the status page to admins. It asks the other nodes with the caller's key, which each checks. */
+/** Serves the status page to admins and monitors. It asks the other nodes with the caller's key, which each checks. */
 final class StatusEndpoint implements Endpoints.Endpoint {
     /** The reports of hundreds of nodes, and the page that is made of them. */
     private static final int PAGE_BYTES = 4 << 20;
@@ -29,9 +29,9 @@ final class StatusEndpoint implements Endpoints.Endpoint {
         // Only this page takes a password. A browser resends one unasked, which would let other sites write events.
         String key = HttpCall.anyKey(call.headers());
         Backend.Caller caller = backend.identify(key);
-        if (caller != Backend.Caller.ADMIN) {
+        if (caller != Backend.Caller.ADMIN && caller != Backend.Caller.MONITOR) {
             throw Problem.of(caller == Backend.Caller.KNOWN ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHENTICATED,
-                    "the status page takes an admin key: give it as the password, with any user name")
+                    "the status page takes an admin or monitor key: give it as the password, with any user name")
                     .withHeader("www-authenticate", "Basic realm=\"Hawser status\", charset=\"UTF-8\"");
         }
         call.target().allow("view");

@@ -1,5 +1,8 @@
 package dev.hawser.node.operations;
 
+import static dev.hawser.directory.records.Access.MONITOR;
+import static dev.hawser.directory.records.Access.PROVISIONER;
+
 import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.DirectoryMark;
@@ -15,11 +18,13 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.engine.loop.Counters;
@@ -36,15 +41,18 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A node's side of {@link AdminClient}. The admin credential lets a caller look; only the authority's key changes. */
+/** A node's side of {@link AdminClient}. A credential lets a caller look; only a signed order changes. */
 public final class AdminOperations {
     private static final int READMIT_BYTES = 1024;
     private static final long LONGEST_PAUSE_MILLIS = 512;
@@ -65,33 +73,71 @@ public final class AdminOperations {
 
     public static void register(NodeContext node, Operations operations) {
         AdminOperations admin = new AdminOperations(node);
-        operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()));
-        operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write));
+        operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()), MONITOR);
+        operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,
+                PROVISIONER);
         operations.registerForAdmins(AdminClient.VERSION,
-                (_, _) -> result(out -> out.number(admin.directory.version())));
+                (_, _) -> result(out -> out.number(admin.directory.version())), MONITOR);
         operations.registerForAdmins(AdminClient.MARK,
-                (_, call) -> admin.mark(call.body()));
+                (_, call) -> admin.mark(call.body()), MONITOR, PROVISIONER);
         operations.registerForAdmins(AdminClient.POSITION,
-                (_, call) -> admin.position(WireReader.whole(call.body(), WireReader::number)));
+                (_, call) -> admin.position(WireReader.whole(call.body(), WireReader::number)), PROVISIONER);
         operations.registerForAdmins(AdminClient.OUTCOME,
-                (_, call) -> admin.outcome(WireReader.whole(call.body(), Id128::read)));
+                (caller, call) -> admin.outcome(caller, WireReader.whole(call.body(), Id128::read)), PROVISIONER);
         operations.registerForAdmins(AdminClient.GENESIS,
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
-        operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()));
+        operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()), PROVISIONER);
+        operations.registerBlocking(AdminClient.ACCESS,
+                (caller, _) -> result(out -> out.u8(caller.access().ordinal())));
         operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
         operations.registerForAdmins(AdminClient.CONSENT,
                 (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
-        operations.registerForAdmins(AdminClient.TENANTS, operations.onceCurrent(listing(admin.directory::tenants,
-                (each, out) -> new TenantInfo(each.name(), each.shards(), each.bytesPerSecond()).write(out))));
+        operations.registerForAdmins(AdminClient.TENANTS,
+                operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).writeBrief(out))));
+        operations.registerForAdmins(AdminClient.TENANT_STATES,
+                operations.onceCurrent(listing(admin::tenants, (each, out) -> info(each).write(out))), PROVISIONER);
+        operations.registerForAdmins(AdminClient.REMOVALS,
+                operations.onceCurrent(listing(_ -> admin.removals(), Outcome::write)), PROVISIONER);
         operations.registerForAdmins(AdminClient.CREDENTIALS, operations.onceCurrent(listing(
-                admin.directory::credentials,
-                (each, out) -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label()).write(out))));
+                admin::credentials,
+                (each, out) -> new Credential(each.id(), 0, each.access(), each.tenants(), each.label()).write(out))),
+                PROVISIONER);
         operations.registerForAdmins(AdminClient.GRANTS,
-                operations.onceCurrent(listing(admin.directory::grants, Grant::write)));
+                operations.onceCurrent(listing(_ -> admin.directory.grants(), Grant::write)));
         operations.registerForAdmins(AdminClient.AUDIT,
-                operations.onceCurrent(listing(admin.directory::audit, Outcome::write)));
+                operations.onceCurrent(listing(admin::audit, Outcome::write)), PROVISIONER);
+    }
+
+    private List<Tenant> tenants(Credential caller) {
+        return visible(caller, directory.tenants(), Tenant::provisioned);
+    }
+
+    private List<Credential> credentials(Credential caller) {
+        return visible(caller, directory.credentials(), directory::isProvisioned);
+    }
+
+    private List<Outcome> audit(Credential caller) {
+        return visible(caller, directory.audit(), outcome -> isOwn(caller, outcome.order()));
+    }
+
+    private static boolean isOwn(Credential provisioner, Id128 order) {
+        return order.high() == provisioner.id();
+    }
+
+    private static <T> List<T> visible(Credential caller, List<T> all, Predicate<T> toProvisioner) {
+        return caller.admin() ? all : all.stream().filter(toProvisioner).toList();
+    }
+
+    private List<Outcome> removals() {
+        Set<Long> indexes = directory.topology().nodes().stream().filter(NodeEntry::removed).map(NodeEntry::since)
+                .collect(Collectors.toSet());
+        return directory.audit().stream().filter(outcome -> indexes.contains(outcome.index())).toList();
+    }
+
+    private static TenantInfo info(Tenant tenant) {
+        return new TenantInfo(tenant.name(), tenant.shards(), tenant.bytesPerSecond(), tenant.frozen());
     }
 
     private NodeStatus status() throws InterruptedException, ExecutionException {
@@ -172,7 +218,8 @@ public final class AdminOperations {
             return failure;
         }
         return directory.outcome(command.id()) == null
-                ? Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority retired before its order was committed")
+                ? Reply.Failure.of(ErrorCode.FORBIDDEN,
+                        "the order's signer lost its right before the order was committed")
                 : new Reply.Result(new byte[0]);
     }
 
@@ -194,7 +241,10 @@ public final class AdminOperations {
     }
 
     /** An order that the leader has applied reaches the other nodes a moment later. */
-    private Reply outcome(Id128 order) throws InterruptedException {
+    private Reply outcome(Credential caller, Id128 order) throws InterruptedException {
+        if (!caller.admin() && !isOwn(caller, order)) {
+            return Reply.Failure.of(ErrorCode.FORBIDDEN, "that is not this provisioner's order");
+        }
         for (long pause = 1; directory.outcome(order) == null && pause <= LONGEST_PAUSE_MILLIS; pause *= 2) {
             Thread.sleep(pause);
         }
@@ -213,9 +263,10 @@ public final class AdminOperations {
         return engine.vouch(WireReader.whole(body, Vouch::read)).get();
     }
 
-    private static <T> Operations.Handler listing(Supplier<List<T>> items, BiConsumer<T, WireWriter> write) {
-        return (_, call) -> Operations.inTurn(4L * Listings.PAGE_BYTES,
-                () -> new Reply.Result(Listings.page(call.body(), items.get(), write)));
+    private static <T> Operations.Handler listing(Function<Credential, List<T>> items,
+            BiConsumer<T, WireWriter> write) {
+        return (caller, call) -> Operations.inTurn(4L * Listings.PAGE_BYTES,
+                () -> new Reply.Result(Listings.page(call.body(), items.apply(caller), write)));
     }
 
     private static Reply result(Consumer<WireWriter> write) {

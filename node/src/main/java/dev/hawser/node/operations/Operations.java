@@ -15,6 +15,7 @@ import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
 import dev.hawser.wire.MalformedException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -72,8 +73,10 @@ public final class Operations {
         keyless.add(name);
     }
 
-    public void registerForAdmins(String name, Handler handler) {
-        registerBlocking(name, (credential, call) -> credential.admin()
+    /** For admins, and for credentials of these roles. */
+    public void registerForAdmins(String name, Handler handler, Access... roles) {
+        List<Access> allowed = List.of(roles);
+        registerBlocking(name, (credential, call) -> credential.admin() || allowed.contains(credential.access())
                 ? handler.call(credential, call)
                 : Reply.Failure.of(ErrorCode.FORBIDDEN,
                         "this needs an admin credential, such as the one in admin.profile"));

@@ -30,6 +30,9 @@ public record PayerRules(Directory directory) {
         if (credential == null) {
             return Payer.STRANGERS;
         }
+        if (credential.access().isRole()) {
+            return Payer.credential(credential.name());
+        }
         if (tenant != null && (credential.tenants().isEmpty()
                 ? directory.tenant(tenant) != null
                 : credential.tenants().contains(tenant))) {

@@ -41,6 +41,8 @@ public enum Domain {
     PAGE("hw2.page"),
     BASE("hw2.base"),
     ARCHIVED("hw2.archived"),
+    NAMED_ORDER("hw2.named-order"),
+    TENANT_ID("hw2.tenant-id"),
     CHECKED("hw1.checked");
     // @formatter:on
 

@@ -27,7 +27,8 @@ public abstract class Check implements Watcher {
 
     public static void installAll(World world) {
         List.of(new OneOrder(world), new Durable(world), new OnlyProvenEntries(world), new ReadYourWrites(world),
-                new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new OldDisks(world),
+                new MinorityRefuses(world), new ExactlyOnce(world), new Isolation(world), new Freezes(world),
+                new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
                 new Landmarks(world), new BlockLandmarks(world), new RunsAreOfHistory(world), new WayBack(world))
                 .forEach(world::watch);

@@ -79,6 +79,12 @@ public final class Clients implements Watcher {
         }
     }
 
+    public void freezeATenant() {
+        if (!accounts.isEmpty()) {
+            operator.freezeFor(dice.pick(accounts).tenant, dice.spread(100 * MILLI, 3 * SECOND));
+        }
+    }
+
     /** Sends requests, about {@code gapNanos} apart, until {@link #stop}. */
     public void start(long gapNanos) {
         if (!stopped) {

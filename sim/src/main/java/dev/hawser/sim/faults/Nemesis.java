@@ -148,7 +148,10 @@ public final class Nemesis implements Watcher {
                     cureLater(() -> operator.reenrol(machine));
                 }
             }
-            case REVOKE_CREDENTIAL -> clients.replaceCredential();
+            case REVOKE_CREDENTIAL -> {
+                clients.replaceCredential();
+                clients.freezeATenant();
+            }
             case ADD_TENANT -> clients.addTenant();
             case PAUSE, LINK_RESET -> {
                 if (boot != null) {

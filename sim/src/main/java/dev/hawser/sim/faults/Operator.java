@@ -111,6 +111,17 @@ public final class Operator {
         order(new Change.RevokeCredential(Objects.requireNonNull(BearerKey.parse(key)).hash().high()));
     }
 
+    /** The first level has no freezes. */
+    public void freezeFor(String tenant, long nanos) {
+        if (world.history.directory().level() >= Build.SECOND_LEVEL) {
+            waiting++;
+            order(List.of(new Change.SetFrozen(tenant, true)), _ -> world.scheduler.after(nanos, () -> {
+                waiting--;
+                order(new Change.SetFrozen(tenant, false));
+            }));
+        }
+    }
+
     public void move(int shard, List<Integer> voters) {
         order(new Change.Place(shard, topology().placement(shard).ordered(), voters));
     }

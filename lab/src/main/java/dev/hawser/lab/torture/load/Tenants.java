@@ -1,5 +1,6 @@
 package dev.hawser.lab.torture.load;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.directory.records.Access;
@@ -28,9 +29,11 @@ final class Tenants {
         prefix = name + "-";
         int shards = admin.directory().topology().shardCount();
         // The closing dot keeps one name from being part of another, so that a leaked name is unmistakable.
-        List<Admin.TenantSpec> specs = IntStream.range(0, Math.max(FEWEST, shards)).mapToObj(i -> new Admin.TenantSpec(
-                prefix + i + ".t", i < WIDTHS.size() ? Math.min(WIDTHS.get(i), shards) : 1, 0)).toList();
-        for (Admin.NewTenant tenant : shared ? join(admin, specs) : admin.createTenants(specs)) {
+        List<Provisioning.TenantSpec> specs = IntStream.range(0, Math.max(FEWEST, shards))
+                .mapToObj(i -> new Provisioning.TenantSpec(
+                        prefix + i + ".t", i < WIDTHS.size() ? Math.min(WIDTHS.get(i), shards) : 1, 0))
+                .toList();
+        for (Provisioning.NewTenant tenant : shared ? join(admin, specs) : admin.provisioning().createTenants(specs)) {
             recorder.add(new Line.Tenant(tenant.tenant(), tenant.shards()));
             accounts.add(IntStream.range(0, STREAMS_PER_SHARD * tenant.shards().width()).mapToObj(i -> "請求/" + i)
                     .map(stream -> new Account(new StreamName(tenant.tenant(), stream), tenant.key(),
@@ -39,14 +42,17 @@ final class Tenants {
         }
     }
 
-    private static List<Admin.NewTenant> join(Admin admin, List<Admin.TenantSpec> specs) throws InterruptedException {
+    private static List<Provisioning.NewTenant> join(Admin admin, List<Provisioning.TenantSpec> specs)
+            throws InterruptedException {
         try {
-            return admin.createTenants(specs);
+            return admin.provisioning().createTenants(specs);
         } catch (CliException madeByAnother) {
-            List<Admin.NewTenant> tenants = new ArrayList<>();
-            for (Admin.TenantSpec spec : specs) {
-                String key = admin.createCredential(Access.READ_WRITE, List.of(spec.name()), "torture").key();
-                tenants.add(new Admin.NewTenant(spec.name(), admin.client().withKey(key).locate(spec.name()), key));
+            List<Provisioning.NewTenant> tenants = new ArrayList<>();
+            for (Provisioning.TenantSpec spec : specs) {
+                String key = admin.provisioning().createCredential(Access.READ_WRITE, List.of(spec.name()), "torture")
+                        .key();
+                tenants.add(
+                        new Provisioning.NewTenant(spec.name(), admin.client().withKey(key).locate(spec.name()), key));
             }
             return tenants;
         }

@@ -1,5 +1,6 @@
 package dev.hawser.lab.torture.load;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
 import dev.hawser.cli.admin.Admin;
@@ -29,14 +30,14 @@ final class Trespasser {
     private final Tenants tenants;
     /** The stream that the read-only and the revoked keys are for. */
     private final Account lent;
-    private final Admin.NewCredential readOnly;
-    private final List<Admin.NewCredential> revoked = new CopyOnWriteArrayList<>();
+    private final Provisioning.NewCredential readOnly;
+    private final List<Provisioning.NewCredential> revoked = new CopyOnWriteArrayList<>();
 
     Trespasser(Caller caller, Tenants tenants, Admin admin) throws InterruptedException {
         this.caller = caller;
         this.tenants = tenants;
         lent = tenants.of(0).getFirst();
-        readOnly = admin.createCredential(Access.READ, List.of(lent.stream.tenant()), "torture");
+        readOnly = admin.provisioning().createCredential(Access.READ, List.of(lent.stream.tenant()), "torture");
     }
 
     /** The shard that the revoked keys are tried on. */
@@ -49,7 +50,7 @@ final class Trespasser {
     }
 
     void revokeWhileCutOff(Admin admin, int node, Runnable cut) throws InterruptedException {
-        Admin.NewCredential doomed = usedCredential(admin);
+        Provisioning.NewCredential doomed = usedCredential(admin);
         // From before the cut, so that the node can answer it from its own log.
         Request.Read read = readWith(doomed);
         cut.run();
@@ -61,8 +62,9 @@ final class Trespasser {
     }
 
     /** Makes a credential, and uses it on the open connections. */
-    private Admin.NewCredential usedCredential(Admin admin) throws InterruptedException {
-        Admin.NewCredential doomed = admin.createCredential(Access.READ_WRITE, List.of(lent.stream.tenant()),
+    private Provisioning.NewCredential usedCredential(Admin admin) throws InterruptedException {
+        Provisioning.NewCredential doomed = admin.provisioning().createCredential(Access.READ_WRITE,
+                List.of(lent.stream.tenant()),
                 "torture");
         for (NodeEntry node : admin.directory().topology().members()) {
             if (caller.knows(node.id())) {
@@ -72,11 +74,11 @@ final class Trespasser {
         return doomed;
     }
 
-    private Request.Read readWith(Admin.NewCredential credential) {
+    private Request.Read readWith(Provisioning.NewCredential credential) {
         return new Request.Read(credential.key(), lent.stream.tenant(), lent.stream.name(), 0, 1, true, lent.token());
     }
 
-    private Line.Revoked revoke(Admin admin, Admin.NewCredential doomed) throws InterruptedException {
+    private Line.Revoked revoke(Admin admin, Provisioning.NewCredential doomed) throws InterruptedException {
         Set<Integer> unconfirmed = admin.awaitSpread(
                 admin.order(List.of(new Change.RevokeCredential(HexFormat.fromHexDigitsToLong(doomed.id())))));
         Line.Revoked line = caller.recorder
@@ -94,7 +96,7 @@ final class Trespasser {
         }
         Trespass kind = KINDS.get(random.nextInt(KINDS.size()));
         String verb = REQUESTS.get(random.nextInt(REQUESTS.size()));
-        Admin.NewCredential gone = revoked.get(random.nextInt(revoked.size()));
+        Provisioning.NewCredential gone = revoked.get(random.nextInt(revoked.size()));
         String tenant = switch (kind) {
             case OTHER_TENANT -> other.stream.tenant();
             case GUESSED_TENANT -> "guess-" + random.nextInt(1000);

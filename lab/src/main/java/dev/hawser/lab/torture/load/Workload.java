@@ -69,7 +69,8 @@ public final class Workload implements AutoCloseable {
                 new FeedReader(caller, Source.ofStream(tenants.of(1).getFirst()), true)));
         FeedReader kept = readers.get(3);
         if (readsAllTenants) {
-            Source all = Source.ofAllTenants(tenants, admin.createCredential(Access.READ, List.of(), "torture").key());
+            Source all = Source.ofAllTenants(tenants,
+                    admin.provisioning().createCredential(Access.READ, List.of(), "torture").key());
             kept = new FeedReader(caller, all, true);
             readers.addAll(List.of(new FeedReader(caller, all, false), kept));
         }

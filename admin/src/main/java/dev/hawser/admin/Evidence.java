@@ -1,13 +1,6 @@
-package dev.hawser.cli.admin;
+package dev.hawser.admin;
 
-import dev.hawser.admin.AdminClient;
-import dev.hawser.admin.Answers;
-import dev.hawser.admin.DirectoryPoll;
-import dev.hawser.admin.DirectoryQuorum;
-import dev.hawser.admin.DirectoryView;
-import dev.hawser.admin.Names;
 import dev.hawser.api.ErrorCode;
-import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Topology;
@@ -27,20 +20,22 @@ import org.jspecify.annotations.Nullable;
  * What an operator's session believes about the directory: only what a majority of its members say, so that no fewer
  * can steer an order, report one that did not happen, or pass off an old copy.
  */
-final class Evidence {
+public final class Evidence {
+    static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private final AdminClient calls;
+    final AdminClient calls;
     private @Nullable DirectoryView known;
     private boolean knownIsConfirmed;
+    private boolean pastFirstLevel;
     /** No directory older than this session's last order will do. */
     private long lastOrder;
 
-    Evidence(AdminClient calls) {
+    public Evidence(AdminClient calls) {
         this.calls = calls;
     }
 
-    DirectoryView directory() {
+    public DirectoryView directory() {
         Deadline deadline = new Deadline(PATIENCE);
         DirectoryPoll.Result poll;
         do {
@@ -50,7 +45,7 @@ final class Evidence {
             }
             calls.refreshQuorum();
         } while (pause(deadline));
-        throw CliException.of(ErrorCode.UNAVAILABLE, (lastOrder == 0 ? "" : "the order stands, but ") +
+        throw Calls.failure(ErrorCode.UNAVAILABLE, (lastOrder == 0 ? "" : "the order stands, but ") +
                 "no majority of the directory's members " + calls.quorum().members()
                 + " gives the same, current directory (answers came from " + Names.nodes(poll.answering())
                 + "); `hawser status` says why");
@@ -66,39 +61,49 @@ final class Evidence {
     }
 
     /** The directory, confirmed if that can be had at once. */
-    DirectoryView bestDirectory() {
+    public DirectoryView bestDirectory() {
         return poll().view();
     }
 
     /** For an order whose changes do not depend on the latest directory. */
-    void requireConfirmed() {
+    public void requireConfirmed() {
         if (!knownIsConfirmed) {
             directory();
         }
     }
 
     /** Whether the directory last seen was confirmed. */
-    boolean isConfirmed() {
+    public boolean isConfirmed() {
         return knownIsConfirmed;
     }
 
-    Topology lastSeen() {
+    public Topology lastSeen() {
         return (known == null ? bestDirectory() : known).topology();
     }
 
     private DirectoryPoll.Result poll() {
-        DirectoryPoll.Result poll = Admin.await(new DirectoryPoll(calls).take(known));
+        DirectoryPoll.Result poll = Calls.await(new DirectoryPoll(calls).take(known));
         known = poll.view();
         knownIsConfirmed = poll.confirmed();
         return poll;
     }
 
     /** A committed position, as a majority gives it. Empty below the second level, where bundles pin none. */
-    Optional<Position> position(long index) {
-        Deadline deadline = new Deadline(PATIENCE);
+    public Optional<Position> position(long index) {
+        return position(index, PATIENCE);
+    }
+
+    /** Whether a majority says that the cluster has left the first level. */
+    public boolean isPastFirstLevel(Duration patience) {
+        pastFirstLevel = pastFirstLevel || position(0, patience).isPresent();
+        return pastFirstLevel;
+    }
+
+    private Optional<Position> position(long index, Duration patience) {
+        Deadline deadline = new Deadline(patience);
         do {
             DirectoryQuorum quorum = calls.quorum();
-            Optional<Optional<Position>> agreed = quorum.agreed(Admin.await(Answers.until(quorum.members(),
+            Optional<Optional<Position>> agreed = quorum.agreed(Calls.await(Answers.until(quorum.members(),
                     node -> calls.position(node, index), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
                     .given());
             if (agreed.isPresent()) {
@@ -106,14 +111,40 @@ final class Evidence {
             }
             calls.refreshQuorum();
         } while (pause(deadline));
-        throw CliException.of(ErrorCode.UNAVAILABLE,
+        throw Calls.failure(ErrorCode.UNAVAILABLE,
                 "no majority of the directory's members agrees on its log; `hawser status` says why");
     }
 
+    /** Sends a signed order until a majority says what became of it. Throws if it is certainly not in the directory. */
+    public Outcome submit(Id128 id, byte[] record) throws InterruptedException {
+        Deadline deadline = new Deadline(ORDER_PATIENCE);
+        try {
+            calls.order(record);
+        } catch (HawserException failure) {
+            // A refusal is one node's word, and that node now holds a signed order.
+            if (failure.code() != ErrorCode.OUTCOME_UNKNOWN
+                    && !Calls.await(calls.offer(calls.quorum().members(), record))) {
+                throw Calls.failure(failure.code(), failure.code() == ErrorCode.FORBIDDEN
+                        ? failure.failure().message()
+                        : "the directory took no order, and `hawser status` says why: " + failure.getMessage());
+            }
+        }
+        do {
+            Optional<Outcome> outcome = outcome(id);
+            if (outcome.isPresent()) {
+                return outcome.get();
+            }
+            // The node that took the order may have died, or dropped it.
+            Calls.await(calls.offer(calls.quorum().members(), record));
+        } while (deadline.pause());
+        throw Calls.failure(ErrorCode.OUTCOME_UNKNOWN,
+                "the order may or may not have been committed; `hawser audit` will show which");
+    }
+
     /** What a majority says became of an order. Empty if it does not know of it yet. */
-    Optional<Outcome> outcome(Id128 order) {
+    public Optional<Outcome> outcome(Id128 order) {
         DirectoryQuorum quorum = calls.quorum();
-        Optional<Outcome> outcome = quorum.agreed(Admin.await(Answers.until(quorum.members(),
+        Optional<Outcome> outcome = quorum.agreed(Calls.await(Answers.until(quorum.members(),
                 node -> calls.outcome(node, order), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
                 .given());
         outcome.ifPresent(known -> lastOrder = Math.max(lastOrder, known.index()));
@@ -121,17 +152,17 @@ final class Evidence {
     }
 
     /** The list that a majority gives. Failing that it runs {@code inDoubt}, and returns one that two nodes or one gave. */
-    <T> List<T> list(BiFunction<AdminClient, Integer, List<T>> listing, Runnable inDoubt) {
+    public <T> List<T> list(BiFunction<AdminClient, Integer, List<T>> listing, Runnable inDoubt) {
         DirectoryPoll.Result poll = poll();
         DirectoryQuorum quorum = calls.quorum();
         Map<Integer, List<T>> lists = new LinkedHashMap<>();
-        CliException trouble = CliException.of(ErrorCode.UNAVAILABLE, "no node answers");
+        HawserException trouble = Calls.failure(ErrorCode.UNAVAILABLE, "no node answers");
         for (int node : Stream.concat(poll.agreeing().stream(), poll.answering().stream()).distinct()
                 .sorted(Comparator.comparing(each -> !quorum.members().contains(each))).toList()) {
             try {
                 lists.put(node, listing.apply(calls, node));
             } catch (HawserException failure) {
-                trouble = Admin.failedRead(failure);
+                trouble = Calls.failedRead(failure);
             }
             Optional<List<T>> agreed = quorum.agreed(lists);
             if (agreed.isPresent()) {

@@ -1,7 +1,5 @@
-package dev.hawser.cli.admin;
+package dev.hawser.admin;
 
-import dev.hawser.admin.Answers;
-import dev.hawser.admin.DirectoryMark;
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Position;
@@ -14,41 +12,41 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Follows which nodes have shown that they have stored the directory up to an index. */
-final class Spread {
+public final class Spread {
     /** For nodes that are busy, or starting. */
-    static final Duration PATIENCE = Duration.ofSeconds(10);
+    public static final Duration PATIENCE = Duration.ofSeconds(10);
     /** Only tests change this, to shorten the waits for time to pass. */
-    static volatile int timeDivisor = 1;
+    public static volatile int timeDivisor = 1;
 
-    private final Admin admin;
+    private final AdminClient calls;
     private final long index;
     /** A false copy may be as long as the true one. */
     private final Optional<Position> position;
     private Set<Integer> unheard;
 
     /** Nodes that are {@code cutOff} by the order will never hear of it, and are not asked. */
-    Spread(Admin admin, Topology topology, long index, Set<Integer> cutOff) {
-        this.admin = admin;
+    public Spread(Evidence evidence, Topology topology, long index, Set<Integer> cutOff) {
+        calls = evidence.calls;
         this.index = index;
-        position = admin.evidence().position(index);
+        position = evidence.position(index);
         unheard = new TreeSet<>(StaleMajorities.audience(topology));
         unheard.removeAll(cutOff);
     }
 
     /** Starts a wait for something that expires by itself. */
-    static Deadline expiryOf(long millis) {
+    public static Deadline expiryOf(long millis) {
         return new Deadline(Duration.ofMillis(millis).dividedBy(timeDivisor));
     }
 
-    Set<Integer> unheard() {
+    public Set<Integer> unheard() {
         return unheard;
     }
 
     /** Asks until those still unheard are {@code fewEnough}, or the time is up. Returns whether they are. */
-    boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
+    public boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
         do {
             Set<Integer> asked = unheard;
-            unheard = without(asked, Admin.await(Answers.until(asked, node -> admin.calls().storedMark(node, position),
+            unheard = without(asked, Calls.await(Answers.until(asked, node -> calls.storedMark(node, position),
                     marks -> fewEnough.test(without(asked, marks)), Duration.ZERO)).given());
         } while (!fewEnough.test(unheard) && deadline.pause());
         return fewEnough.test(unheard);

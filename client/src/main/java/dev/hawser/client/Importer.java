@@ -1,0 +1,225 @@
+package dev.hawser.client;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends many events, each stream's in the order given, as fast as the cluster takes them. For one thread.
+ *
+ * <p>It keeps no state of its own: the events' ids make it safe to give the same events again, from the start. A stream
+ * has one append under way at a time, which takes all of its events that have gathered.
+ */
+public final class Importer {
+    /** An event that cannot be stored. All that were added before it are; none of its stream that came after it is. */
+    public static final class RefusedException extends RuntimeException {
+        private final long number;
+        private final transient Reply.Failure failure;
+
+        private RefusedException(long number, Reply.Failure failure) {
+            super(failure.message());
+            this.number = number;
+            this.failure = failure;
+        }
+
+        /** The one that it was added with. */
+        public long number() {
+            return number;
+        }
+
+        public Reply.Failure failure() {
+            return failure;
+        }
+    }
+
+    /** Nothing is sent until half of this has gathered, so that appends are large even if streams are interleaved. */
+    private static final long BUFFER_BYTES = 48 << 20;
+    private static final int EVENT_OVERHEAD_BYTES = 256;
+    /** Well within one tenant's share of a node, so that the import is not refused, and leaves room for live traffic. */
+    private static final long SENT_BYTES = 6 << 20;
+    private static final int APPEND_OVERHEAD_BYTES = 2 << 10;
+    private static final long PAUSE_MILLIS = 100;
+
+    private record Numbered(long number, Event event) {}
+
+    private record Name(String tenant, String stream) {}
+
+    private record Answer(Lane lane, int events, long bytes, Reply reply) {}
+
+    /** One stream's events that are not known to be stored. It is either ready, or has an append under way. */
+    private static final class Lane {
+        final Name name;
+        final ArrayDeque<Numbered> waiting = new ArrayDeque<>(1);
+        int mostEvents = Limits.APPEND_EVENTS;
+
+        Lane(Name name) {
+            this.name = name;
+        }
+    }
+
+    private final HawserClient client;
+    private final long patienceNanos;
+    private final Map<Name, Lane> lanes = new HashMap<>();
+    private final ArrayDeque<Lane> ready = new ArrayDeque<>();
+    private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private Runnable onProgress = () -> {};
+    private long bufferedBytes;
+    private long sentBytes;
+    private long written;
+    private long skipped;
+    /** When the first setback came since anything was last stored, if one has. */
+    private OptionalLong stuckSince = OptionalLong.empty();
+    private @Nullable RefusedException refused;
+
+    /** @param patience how long to go on trying while nothing can be stored, as in an outage */
+    public Importer(HawserClient client, Duration patience) {
+        this.client = client;
+        patienceNanos = patience.toNanos();
+    }
+
+    /** Runs on the caller's thread after each append that is stored. */
+    public void onProgress(Runnable listener) {
+        onProgress = listener;
+    }
+
+    /** The events that this importer is known to have added. */
+    public long written() {
+        return written;
+    }
+
+    /** Those that were there already, perhaps from an attempt of its own that got no answer. */
+    public long skipped() {
+        return skipped;
+    }
+
+    /**
+     * Queues an event, and waits while the queue is full. It throws as {@link #finish()} does.
+     *
+     * @param number names the event in a refusal, as a line number does. It must rise.
+     */
+    public void add(long number, String tenant, String stream, Event event) throws InterruptedException {
+        lanes.computeIfAbsent(new Name(tenant, stream), name -> {
+            ready.add(new Lane(name));
+            return ready.getLast();
+        }).waiting.add(new Numbered(number, event));
+        bufferedBytes += weight(event);
+        if (bufferedBytes >= BUFFER_BYTES / 2) {
+            for (Answer answer; (answer = answers.poll()) != null;) {
+                take(answer);
+            }
+            send();
+            while (bufferedBytes >= BUFFER_BYTES && refused == null) {
+                take(answers.take());
+                send();
+            }
+        }
+        if (refused != null) {
+            finish();
+        }
+    }
+
+    /**
+     * Returns once every event is stored. Throws {@link RefusedException} for the first that cannot be, or
+     * {@link OutcomeUnknownException} if its patience runs out. After either, start again with another importer.
+     */
+    public void finish() throws InterruptedException {
+        for (send(); sentBytes > 0; send()) {
+            take(answers.take());
+        }
+        if (refused != null) {
+            throw refused;
+        }
+    }
+
+    private static long weight(Event event) {
+        return (long) EVENT_OVERHEAD_BYTES + event.size();
+    }
+
+    private void send() {
+        while (sentBytes < SENT_BYTES && !ready.isEmpty()) {
+            Lane lane = ready.remove();
+            List<Event> events = nextAppend(lane);
+            if (!events.isEmpty()) {
+                long bytes = APPEND_OVERHEAD_BYTES + events.stream().mapToLong(Importer::weight).sum();
+                sentBytes += bytes;
+                client.send(new Request.Append(client.key(), lane.name.tenant, lane.name.stream,
+                        Request.Append.ANY_VERSION, events),
+                        reply -> deliver(new Answer(lane, events.size(), bytes, reply)));
+            }
+        }
+    }
+
+    /** A setback keeps its place among what is sent for a while, which slows the import down. */
+    private void deliver(Answer answer) {
+        if (answer.reply instanceof Reply.Failure failure && failure.code().isPassing()) {
+            CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS).execute(() -> answers.add(answer));
+        } else {
+            answers.add(answer);
+        }
+    }
+
+    private List<Event> nextAppend(Lane lane) {
+        List<Event> events = new ArrayList<>();
+        long bytes = 0;
+        for (Numbered next : lane.waiting) {
+            bytes += next.event.size();
+            if ((refused != null && next.number >= refused.number)
+                    || (!events.isEmpty() && (events.size() == lane.mostEvents || bytes > Limits.APPEND_BYTES))) {
+                break;
+            }
+            events.add(next.event);
+        }
+        return events;
+    }
+
+    private void take(Answer answer) {
+        Lane lane = answer.lane;
+        sentBytes -= answer.bytes;
+        if (answer.reply instanceof Reply.Failure failure) {
+            onFailure(lane, answer.events, failure);
+        } else {
+            for (int i = 0; i < answer.events; i++) {
+                bufferedBytes -= weight(lane.waiting.remove().event);
+            }
+            int added = ((Reply.Appended) answer.reply).written();
+            written += added;
+            skipped += answer.events - added;
+            lane.mostEvents = Math.min(Limits.APPEND_EVENTS, 2 * lane.mostEvents);
+            stuckSince = OptionalLong.empty();
+            onProgress.run();
+        }
+        if (lane.waiting.isEmpty()) {
+            lanes.remove(lane.name);
+        } else {
+            ready.add(lane);
+        }
+    }
+
+    private void onFailure(Lane lane, int events, Reply.Failure failure) {
+        if (failure.code().isPassing()) {
+            stuckSince = OptionalLong.of(stuckSince.orElse(System.nanoTime()));
+            if (System.nanoTime() - stuckSince.getAsLong() >= patienceNanos) {
+                throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
+            }
+        } else if (events > 1) {
+            // Halving finds the event at fault. It also parts an event from its own repeat, which is then skipped.
+            lane.mostEvents = events / 2;
+        } else if (refused == null || lane.waiting.element().number < refused.number) {
+            refused = new RefusedException(lane.waiting.element().number, failure);
+        }
+    }
+}

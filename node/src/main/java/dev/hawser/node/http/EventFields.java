@@ -1,0 +1,51 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Event;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a new event, as they are read from its object. */
+final class EventFields {
+    static final List<String> NAMES = List.of("id", "type", "data", "data_base64", "metadata");
+
+    @Nullable
+    String id;
+    private String type = "";
+    private byte @Nullable [] json;
+    private byte @Nullable [] binary;
+    private byte[] metadata = {};
+
+    /** Takes the value of one of {@link #NAMES}. */
+    void read(String field, BodyReader body) throws IOException {
+        switch (field) {
+            case "id" -> id = body.isNull() ? null : body.string(field);
+            case "type" -> type = body.isNull() ? "" : body.string(field);
+            case "data" -> json = body.rawValue();
+            case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);
+            default -> binary = body.isNull() ? null : base64(body, body.string(field));
+        }
+    }
+
+    Event toEvent(BodyReader body) {
+        if (json != null && binary != null) {
+            throw body.refuse("an event has both data and data_base64; send one");
+        }
+        byte[] data = json != null ? json : binary;
+        if (data == null) {
+            throw body.refuse("an event needs data (any JSON value) or data_base64");
+        }
+        return new Event(id != null ? id : UUID.randomUUID().toString(), type, data, json != null, metadata);
+    }
+
+    private static byte[] base64(BodyReader body, String text) {
+        try {
+            // The base64 command wraps its output.
+            return Base64.getDecoder().decode(text.replace("\n", "").replace("\r", ""));
+        } catch (IllegalArgumentException e) {
+            throw body.refuse("data_base64 is not standard base64: " + e.getMessage());
+        }
+    }
+}
