@@ -20,6 +20,7 @@ import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.disk.WholeFiles;
 import dev.hawser.storage.impl.LogStore;
 import dev.hawser.storage.recovery.FolderScan;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -196,6 +197,31 @@ class FileStoreTest {
             assertArrayEquals(new byte[]{7, 0}, disk.readPart("file", 0, 2));
             disk.delete("file");
             assertThrows(NoSuchFileException.class, () -> disk.readPart("file", 0, 1));
+        }
+    }
+
+    /** Parts that touch, share a block, lie far apart, and are more or larger than one request takes. */
+    @Test
+    void scatteredPartsAreReadTogether() throws IOException {
+        SplittableRandom random = new SplittableRandom(2);
+        byte[] content = new byte[8 << 20];
+        random.nextBytes(content);
+        try (Disk disk = FileDisk.open(folder)) {
+            WholeFiles.replace(disk, "file", Arrays.copyOf(content, content.length - 5));
+            for (int gap : new int[]{1, 5000, 40_000, 100_000}) {
+                List<Disk.Part> parts = new ArrayList<>();
+                ByteArrayOutputStream expected = new ByteArrayOutputStream();
+                for (int at = random.nextInt(gap); at < content.length - 5; at += random.nextInt(gap)) {
+                    int length = Math.min(content.length - 5 - at, random.nextInt(200) == 0 ? 700_000 : 2300);
+                    parts.add(new Disk.Part(at, length, expected.size()));
+                    expected.write(content, at, length);
+                    at += length;
+                }
+                byte[] read = new byte[expected.size()];
+                disk.readParts("file", parts, read);
+                assertArrayEquals(expected.toByteArray(), read);
+            }
+            assertThrows(IOException.class, () -> disk.readParts("gone", List.of(new Disk.Part(0, 1, 0)), content));
         }
     }
 

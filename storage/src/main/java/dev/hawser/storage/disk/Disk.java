@@ -78,8 +78,20 @@ public interface Disk extends Closeable {
     /** The same, into the start of an array, which it returns. */
     byte[] readPart(String name, long offset, byte[] into, int length) throws IOException;
 
-    /** Says that {@link #readPart} will soon be asked for these bytes. It does not wait, and cannot fail. */
-    default void prefetch(String name, long offset, int length) {}
+    /** Some bytes of a file, and where in an array they go. */
+    record Part(long offset, int length, int at) {
+        long end() {
+            return offset + length;
+        }
+    }
+
+    /** Reads parts that will not soon be wanted again. They must be in the file's order, and within it. */
+    default void readParts(String name, List<Part> parts, byte[] into) throws IOException {
+        for (Part part : parts) {
+            System.arraycopy(readPart(name, part.offset, new byte[part.length], part.length), 0, into, part.at,
+                    part.length);
+        }
+    }
 
     Mapping map(String name) throws IOException;
 

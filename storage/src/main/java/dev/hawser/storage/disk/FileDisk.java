@@ -114,8 +114,10 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void prefetch(String name, long offset, int length) {
-        parts.prefetch(name, offset, length);
+    public void readParts(String name, List<Part> wanted, byte[] into) throws IOException {
+        if (!hasDirectIo || !ScatteredReader.read(folder.resolve(name), BLOCK_BYTES, wanted, into)) {
+            Disk.super.readParts(name, wanted, into);
+        }
     }
 
     private FileChannel channel(String name, Access access, OpenOption... options) throws IOException {

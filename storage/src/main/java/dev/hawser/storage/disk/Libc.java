@@ -18,6 +18,12 @@ final class Libc {
     static final int NO_WAIT = 8;
 
     private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
+    private static final int DIRECT = IS_ARM ? 0x10000 : 0x4000;
+    // The C library does not wrap these calls.
+    private static final long IO_SETUP = IS_ARM ? 0 : 206;
+    private static final long IO_SUBMIT = IS_ARM ? 2 : 209;
+    private static final long IO_GETEVENTS = IS_ARM ? 4 : 208;
     private static final ValueLayout INT = ValueLayout.JAVA_INT;
     private static final ValueLayout LONG = ValueLayout.JAVA_LONG;
     private static final MethodHandle OPEN = find("open", FunctionDescriptor.of(INT, ValueLayout.ADDRESS, INT),
@@ -26,6 +32,9 @@ final class Libc {
     private static final MethodHandle ADVISE = find("posix_fadvise", FunctionDescriptor.of(INT, INT, LONG, LONG, INT));
     private static final MethodHandle READ = find("preadv2",
             FunctionDescriptor.of(LONG, INT, ValueLayout.ADDRESS, INT, LONG, INT));
+
+    private static final MethodHandle SYSCALL = find("syscall",
+            FunctionDescriptor.of(LONG, LONG, LONG, LONG, LONG, LONG, LONG), Linker.Option.firstVariadicArg(1));
 
     private Libc() {}
 
@@ -36,9 +45,17 @@ final class Libc {
 
     /** Returns a descriptor, or -1. */
     static int openForReading(Path file) {
+        return open(file, READ_ONLY_CLOSE_ON_EXEC);
+    }
+
+    static int openForDirectReading(Path file) {
+        return open(file, READ_ONLY_CLOSE_ON_EXEC | DIRECT);
+    }
+
+    private static int open(Path file, int flags) {
         byte[] name = (file + "\0").getBytes(Charset.forName(System.getProperty("native.encoding")));
         try (Arena arena = Arena.ofConfined()) {
-            return (int) OPEN.invokeExact(arena.allocateFrom(ValueLayout.JAVA_BYTE, name), READ_ONLY_CLOSE_ON_EXEC);
+            return (int) OPEN.invokeExact(arena.allocateFrom(ValueLayout.JAVA_BYTE, name), flags);
         } catch (Throwable e) {
             throw new LinkageError("open", e);
         }
@@ -58,6 +75,32 @@ final class Libc {
             int _ = (int) ADVISE.invokeExact(descriptor, offset, length, advice);
         } catch (Throwable e) {
             throw new LinkageError("posix_fadvise", e);
+        }
+    }
+
+    /** A context for so many asynchronous reads, or 0. */
+    static long newContext(int reads) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment context = arena.allocate(ValueLayout.JAVA_LONG);
+            return call(IO_SETUP, reads, context.address(), 0, 0) == 0 ? context.get(ValueLayout.JAVA_LONG, 0) : 0;
+        }
+    }
+
+    /** Returns how many of the requests it started, or -1. */
+    static int submit(long context, MemorySegment pointers, int count) {
+        return (int) call(IO_SUBMIT, context, count, pointers.address(), 0);
+    }
+
+    /** Waits for so many requests, and returns how many have ended, or -1. */
+    static int await(long context, MemorySegment events, int count) {
+        return (int) call(IO_GETEVENTS, context, count, count, events.address());
+    }
+
+    private static long call(long number, long first, long second, long third, long fourth) {
+        try {
+            return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L);
+        } catch (Throwable e) {
+            throw new LinkageError("syscall", e);
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * Reads small parts of large files through the operating system's cache, and does its own reading ahead. The kernel's
  * takes megabytes at a time, and the log's writes then queue behind them.
  *
- * <p>A shard's runs are far apart in the log, but a scan or a catch-up reads many over the same stretch. So the second
+ * <p>A shard's runs are far apart in the log, but a scan reads many over the same stretch. So the second
  * read of a window that misses the cache fetches the whole window. A read that runs off the end of a cached window
  * is taken to be going through the file in order, and fetches the next few.
  */
@@ -102,15 +102,6 @@ final class PartReader {
         // A request for each, so that this read waits only for the first.
         for (int i = 0; i < windows; i++) {
             Libc.advise(file.descriptor, (window + i) * WINDOW_BYTES, WINDOW_BYTES, Libc.ADVICE_WILL_NEED);
-        }
-    }
-
-    /** Asks for the part alone: most of a window is other leaders' entries. See journal/copying-in-runs.md. */
-    void prefetch(String name, long offset, int length) {
-        OpenFile file = files.get(name);
-        if (file != null && file.retain()) {
-            Libc.advise(file.descriptor, offset, length, Libc.ADVICE_WILL_NEED);
-            file.release();
         }
     }
 

@@ -6,6 +6,7 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.LogReader;
@@ -13,7 +14,6 @@ import dev.hawser.storage.log.LogRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,42 +69,51 @@ final class RunReader {
     }
 
     private @Nullable Run gather(int shard, List<Location> wanted) {
-        List<Location> recordEnds = IntStream.range(0, wanted.size())
-                .filter(at -> at + 1 == wanted.size() || wanted.get(at + 1).address() != wanted.get(at).address())
-                .mapToObj(wanted::get).toList();
-        recordEnds.forEach(last -> log.prefetch(last.address(), last.offset() + last.length()));
+        List<Disk.Part> parts = recordsOf(wanted);
+        byte[] fetched = StoreReader.bufferFor(parts.getLast().at() + parts.getLast().length());
+        log.fetch(parts, fetched);
         Run.Builder run = new Run.Builder(wanted.stream().mapToInt(Location::length).sum());
-        Iterator<Location> records = recordEnds.iterator();
+        Iterator<Disk.Part> records = parts.iterator();
         LogRecord record = null;
+        LogRecord lastRecord = null;
         int lastLength = 0;
         for (Location location : wanted) {
             if (record == null || record.address() != location.address()) {
-                record = read(shard, records.next());
+                record = log.record(records.next(), fetched);
             }
-            if (record == null) {
+            if (record == null || !record.kind().holdsEntries() || record.shard() != shard) {
                 return null;
             }
             int length = run.add(record.bytes().slice(location.offset(), record.length() - location.offset()));
             if (length == 0) {
                 break;
             }
+            lastRecord = record;
             lastLength = length;
         }
-        return run.size() < 2 ? null : seal(shard, run, wanted.get(run.size() - 1), lastLength, record);
+        return lastRecord == null || run.size() < 2
+                ? null
+                : seal(run, wanted.get(run.size() - 1), lastLength, lastRecord);
     }
 
-    /** {@code record} is the one read last, which is the next if its entry ended the run. */
-    private @Nullable Run seal(int shard, Run.Builder run, Location last, int length, @Nullable LogRecord record) {
-        LogRecord sealed = record != null && record.address() == last.address() ? record : read(shard, last);
-        Seal seal = sealed != null && BatchCodec.lastIndex(sealed) == last.position().index()
-                ? reader.batches.sealOf(sealed, last.offset() + length)
+    /** Each record through the last of its entries that is wanted, which is usually all of it. */
+    private static List<Disk.Part> recordsOf(List<Location> wanted) {
+        List<Disk.Part> parts = new ArrayList<>();
+        int bytes = 0;
+        for (int at = 0; at < wanted.size(); at++) {
+            Location entry = wanted.get(at);
+            if (at + 1 == wanted.size() || wanted.get(at + 1).address() != entry.address()) {
+                parts.add(new Disk.Part(entry.address(), entry.offset() + entry.length(), bytes));
+                bytes += parts.getLast().length();
+            }
+        }
+        return parts;
+    }
+
+    private @Nullable Run seal(Run.Builder run, Location last, int length, LogRecord record) {
+        Seal seal = BatchCodec.lastIndex(record) == last.position().index()
+                ? reader.batches.sealOf(record, last.offset() + length)
                 : null;
         return seal == null ? null : run.build(catalog.cluster, last.position(), seal);
-    }
-
-    private @Nullable LogRecord read(int shard, Location last) {
-        int length = last.offset() + last.length();
-        LogRecord record = log.record(last.address(), StoreReader.bufferFor(length), length);
-        return record != null && record.kind().holdsEntries() && record.shard() == shard ? record : null;
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -191,11 +192,26 @@ public final class LogFiles {
         return inFile ? disk.readPart(segment.name(), offset + skip, arrays.apply(length), length) : null;
     }
 
-    /** Only a hint. A compacted segment gets none, since finding a record there is itself a read. */
-    void prefetch(long address, int length) {
-        Segment segment = segmentAt(address);
-        if (segment != null && !segment.isCompacted()) {
-            disk.prefetch(segment.name(), offset(segment, address), length);
+    /**
+     * Reads parts of the log, named by address and in order, unchecked. It leaves out what it cannot read at once, such as
+     * the parts in a compacted segment, where finding a record is itself a read.
+     */
+    void readParts(List<Disk.Part> parts, byte[] into) {
+        Map<Segment, List<Disk.Part>> bySegment = new LinkedHashMap<>();
+        for (Disk.Part part : parts) {
+            Segment segment = segmentAt(part.offset());
+            if (segment != null && !segment.isCompacted()
+                    && offset(segment, part.offset()) + part.length() <= segment.fileBytes()) {
+                bySegment.computeIfAbsent(segment, _ -> new ArrayList<>())
+                        .add(new Disk.Part(offset(segment, part.offset()), part.length(), part.at()));
+            }
         }
+        bySegment.forEach((segment, inFile) -> {
+            try {
+                disk.readParts(segment.name(), inFile, into);
+            } catch (IOException _) {
+                // A read of each record by itself will find it, or the damage.
+            }
+        });
     }
 }

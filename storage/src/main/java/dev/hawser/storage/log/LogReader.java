@@ -1,6 +1,8 @@
 package dev.hawser.storage.log;
 
+import dev.hawser.storage.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,21 +41,25 @@ public final class LogReader {
     }
 
     /**
-     * The same, with one read and no allocation if the record is the first {@code length} bytes at its address. It is
-     * valid only until {@code scratch} is next used.
+     * Fetches many records together, each to its place in an array. A part's offset is a record's address, and they are in
+     * order. {@link #record(Disk.Part, byte[])} then gives each.
      */
-    public @Nullable LogRecord record(long address, byte[] scratch, int length) {
-        LogRecord record = part(address, 0, scratch, length)
-                ? SharedEnd.parse(address, ByteBuffer.wrap(scratch, 0, length), (_, _) -> null)
-                : null;
-        return record != null ? record : record(address);
+    public void fetch(List<Disk.Part> records, byte[] into) {
+        files.readParts(records.stream().filter(part -> !isHeld(part.offset())).toList(), into);
     }
 
-    /** Has the disk fetch a record, if it must, without waiting for that. */
-    public void prefetch(long address, int length) {
-        if (buffer == null || !buffer.holds(address)) {
-            files.prefetch(address, length);
-        }
+    /** As {@link #record(long)}, after {@link #fetch}. It is valid only until the array is next used. */
+    public @Nullable LogRecord record(Disk.Part part, byte[] fetched) {
+        // The checksum covers the address, so whatever else the array holds there is refused.
+        LogRecord record = isHeld(part.offset())
+                ? null
+                : SharedEnd.parse(part.offset(), ByteBuffer.wrap(fetched).slice(part.at(), part.length()),
+                        (_, _) -> null);
+        return record != null ? record : record(part.offset());
+    }
+
+    private boolean isHeld(long address) {
+        return (buffer != null && buffer.holds(address)) || files.patches().find(address) != null;
     }
 
     private static @Nullable LogRecord read(long address, Source source) {
