@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Decides which stored entries go to the members that are behind, and when. They go in slices, and each slice needs
@@ -33,7 +34,6 @@ public final class CatchUp {
     private static final int NEWEST_EVERY = 4;
     /** A shard that has waited long has grown much, which must not all be sent at once. */
     private static final int MOST_FREE_SLICES = 16;
-    private static final int SHARED_SECONDS = 5;
     private static final int ECHOED_SLICE_BYTES = 256 << 10;
     /** What a shard's read counts as at least. */
     private static final int LEAST_READ_BYTES = 2048;
@@ -92,8 +92,10 @@ public final class CatchUp {
     private final Map<Route, Lane> lanes = new TreeMap<>(
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
     private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();
+    private final Convoys convoys = new Convoys();
+    /** Out of their lanes until the rest of their convoy has come nearer. */
+    private final List<Waiting> ahead = new ArrayList<>();
     private long queued;
-    private long seconds;
 
     public CatchUp(Loop loop, Flusher flusher, Repairs repairs, CopyMeter meter) {
         this.meter = meter;
@@ -120,19 +122,21 @@ public final class CatchUp {
         Waiting added = new Waiting(backlog, lane, after, since, queued++);
         lane.queue.add(added);
         waiting.put(backlog, added);
+        convoys.join(backlog);
     }
 
     private Waiting take(Waiting next) {
-        next.lane.queue.remove(next);
+        if (!next.lane.queue.remove(next)) {
+            ahead.remove(next);
+        }
         waiting.remove(next.backlog);
         return next;
     }
 
     public void eachSecond() {
         List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
-        if (++seconds % SHARED_SECONDS == 0) {
-            reader.runs.clear();
-        }
+        reader.runs.eachSecond();
+        releaseAhead(_ -> true);
         meter.eachSecond(wanted.size(), wanted.stream().mapToLong(each -> each.last() - each.from() + 1).sum());
     }
 
@@ -147,7 +151,7 @@ public final class CatchUp {
         boolean waitingForRoom = false;
         for (Lane lane : lanes.values()) {
             while (!lane.queue.isEmpty() && !failureDetector.reachable(lane.node)) {
-                take(lane.queue.getFirst()).backlog.send(0, Slice.NONE);
+                send(take(lane.queue.getFirst()).backlog, 0, Slice.NONE);
             }
             request(lane);
             waitingForRoom |= !lane.queue.isEmpty() && !lane.awaitsBudget && lane.inFlight() == 0;
@@ -194,12 +198,14 @@ public final class CatchUp {
         boolean newest = ++lane.started % NEWEST_EVERY == 0;
         List<Read> reads = new ArrayList<>();
         while (reads.size() < SHARDS_PER_SLICE && !lane.queue.isEmpty()) {
-            Waiting next = take(newest ? lane.queue.getLast() : lane.queue.getFirst());
+            Waiting next = newest ? lane.queue.removeLast() : lane.queue.removeFirst();
             Backlog backlog = next.backlog;
-            if (backlog.isWanted()) {
-                reads.add(new Read(next, backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm()));
+            if (convoys.isAhead(backlog)) {
+                ahead.add(next);
+            } else if (backlog.isWanted()) {
+                reads.add(new Read(take(next), backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm()));
             } else {
-                backlog.send(0, Slice.NONE);
+                send(take(next).backlog, 0, Slice.NONE);
             }
         }
         if (reads.isEmpty()) {
@@ -257,7 +263,7 @@ public final class CatchUp {
 
     private void deliver(Read read, Slice slice, Lane lane) {
         Backlog backlog = read.waiting.backlog;
-        backlog.send(read.from, slice);
+        send(backlog, read.from, slice);
         Waiting again = waiting.get(backlog);
         if (again == null) {
             return;
@@ -266,11 +272,24 @@ public final class CatchUp {
         if (backlog.from() > read.last) {
             // A busy shard grows during every read, so reads alone would never bring its member back to the live stream.
             // What was appended meanwhile is still in memory.
-            backlog.send(backlog.from(), reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
+            send(backlog, backlog.from(),
+                    reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
         } else {
             enqueue(backlog, slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis(),
                     read.sinceAfter(slice.entries()));
         }
+    }
+
+    /** The backlog joins again if it has more to send. */
+    private void send(Backlog backlog, long from, Slice slice) {
+        convoys.leave(backlog);
+        backlog.send(from, slice);
+        releaseAhead(other -> other.shard() == backlog.shard());
+    }
+
+    private void releaseAhead(Predicate<Backlog> affected) {
+        ahead.removeIf(
+                each -> affected.test(each.backlog) && !convoys.isAhead(each.backlog) && each.lane.queue.add(each));
     }
 
     private void end(Lane lane, int shard, int gainPercent) {

@@ -6,17 +6,22 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs that were read last. A shard that moves is sent to up to five members at about the same pace, and reading and
- * hashing a run costs its leader several times what sending it does. Safe from any thread.
+ * The runs that were read last. A shard that moves is sent to up to five members at the same pace ({@link Convoys}), and
+ * reading a run costs its leader as much as sending it does. Safe from any thread.
  */
 final class SharedRuns {
+    private static final int KEPT_SECONDS = 5;
+
     private record Start(int shard, long index) {}
+
+    private record Kept(Run run, long second) {}
 
     private final Store store;
     private final long mostBytes;
     /** Oldest first. */
-    private final LinkedHashMap<Start, Run> runs = new LinkedHashMap<>();
+    private final LinkedHashMap<Start, Kept> runs = new LinkedHashMap<>();
     private long bytes;
+    private long second;
 
     SharedRuns(Store store, long mostBytes) {
         this.store = store;
@@ -41,20 +46,26 @@ final class SharedRuns {
     }
 
     private synchronized @Nullable Run kept(Start start) {
-        return runs.get(start);
+        Kept kept = runs.get(start);
+        return kept == null ? null : kept.run;
     }
 
     private synchronized void keep(Start start, Run run) {
-        Run replaced = runs.put(start, run);
-        bytes += run.weight() - (replaced == null ? 0 : replaced.weight());
-        while (bytes > mostBytes) {
-            bytes -= runs.pollFirstEntry().getValue().weight();
-        }
+        Kept replaced = runs.remove(start);
+        runs.put(start, new Kept(run, second));
+        bytes += run.weight() - (replaced == null ? 0 : replaced.run.weight());
+        forgetOldest();
     }
 
-    /** Call it now and then, so that no memory is held for long, and no seal that has since been repaired. */
-    synchronized void clear() {
-        runs.clear();
-        bytes = 0;
+    /** No memory is held for long, and no seal that has since been repaired. */
+    synchronized void eachSecond() {
+        second++;
+        forgetOldest();
+    }
+
+    private void forgetOldest() {
+        while (bytes > mostBytes || (bytes > 0 && second - runs.firstEntry().getValue().second > KEPT_SECONDS)) {
+            bytes -= runs.pollFirstEntry().getValue().run.weight();
+        }
     }
 }
