@@ -141,7 +141,7 @@ public final class Engine {
                 late);
         int leaders = shards.host.leaderDemand.leadersWanted(shards.all().size(), loop.now());
         failureDetector.look(vitals, leaders, shards.led(), shards.timers);
-        loop.budget.observe(loop.platform.machineLoad(), vitals.isQueueing(timeouts), loop.now());
+        loop.budget.observe(loop.platform.machineLoad(), vitals.isQueueing(timeouts), late, loop.now());
         shards.waits.tick();
         shards.host.blocks().tick();
         boolean due = balancer.tick();

@@ -22,6 +22,12 @@ public final class Budget {
     private static final long SAVED_NANOS = 10_000_000;
     /** For each core. A slice that took longer met a pause or a stuck disk, which is no reason to rest. */
     private static final long MOST_DEBT_NANOS = 20_000_000;
+    /** With no idle time and a loop this late, callers are queueing, if only in their sockets. */
+    private static final double NO_IDLE = 0.02;
+    private static final long LATE_NANOS = 10_000_000;
+    /** A least share then shrinks until the queue has had time to drain. It never stops, so the work still ends. */
+    private static final long YIELD_NANOS = 300_000_000;
+    private static final double PART_WHILE_YIELDING = 0.25;
     private static final double SMOOTHING_NANOS = 1e9;
     /** A node with fewer reads and entries a second has nobody to delay. */
     private static final double QUIET_RATE = 5;
@@ -52,6 +58,7 @@ public final class Budget {
     private long liveEntries;
     private long foreground;
     private long observedAt;
+    private long yieldUntil;
     private long filledAt;
     private long overcounted;
     private int waiting;
@@ -60,6 +67,7 @@ public final class Budget {
         this.settings = settings;
         this.counters = counters;
         observedAt = now;
+        yieldUntil = now;
         filledAt = now;
     }
 
@@ -82,8 +90,9 @@ public final class Budget {
      * Renews the shares, on each tick.
      *
      * @param congested whether work queues here, as it can for the disk or the loop while cores are idle
+     * @param late by how much this tick missed its time
      */
-    public void observe(MachineLoad load, boolean congested, long now) {
+    public void observe(MachineLoad load, boolean congested, long late, long now) {
         long served = liveEntries + counters.get(Counters.Kind.READS) + counters.get(Counters.Kind.FEED_PAGES);
         double elapsed = Math.max(1, now - observedAt);
         double weight = Math.min(1, elapsed / SMOOTHING_NANOS);
@@ -94,8 +103,12 @@ public final class Budget {
         // Nodes that share a machine all see the same idle cores.
         cores = Math.min(load.cores(), Math.max(1, settings.cores()));
         spare.share = congested ? 0 : PART_OF_IDLE * idle * cores;
+        if (congested || (load.idle() < NO_IDLE && late > LATE_NANOS)) {
+            yieldUntil = now + YIELD_NANOS;
+        }
         for (Queue queue : queues) {
-            queue.own.share = leastShare(queue.urgency) * cores;
+            boolean yields = yieldUntil - now > 0 && queue.urgency.compareTo(Urgency.INDEX) > 0;
+            queue.own.share = leastShare(queue.urgency) * cores * (yields ? PART_WHILE_YIELDING : 1);
         }
     }
 
