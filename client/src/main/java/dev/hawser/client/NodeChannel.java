@@ -48,6 +48,10 @@ final class NodeChannel implements NodeConnection.Listener {
     private static final int SILENT_MILLIS = 350;
     /** How much longer a connection may be quiet while the node answers on others. */
     private static final int EXCUSED_MILLIS = 700;
+    /** A longer silence was an outage, and says nothing about how slow the node is. */
+    private static final int LONGEST_LATENESS_MILLIS = 1500;
+    /** Lateness is forgotten this many times more slowly than time passes. */
+    private static final int LATENESS_MEMORY = 16;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     /** A failed handshake costs both ends far more than a refused connection, and is slower to mend. */
     private static final long REDIAL_REFUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -76,6 +80,7 @@ final class NodeChannel implements NodeConnection.Listener {
     private long failedAt;
     private long redialAt;
     private long heardAt;
+    private long lateUntil;
     private int quietMillis;
     private int nextPingMillis;
     private int unansweredReads;
@@ -95,6 +100,7 @@ final class NodeChannel implements NodeConnection.Listener {
         this.observer = observer;
         this.io = io;
         redialAt = io.nanos();
+        lateUntil = redialAt;
         appends = new AppendBacklog(redialAt);
     }
 
@@ -217,11 +223,19 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         if (quietMillis >= GIVE_UP_MILLIS) {
             close("has not answered for " + GIVE_UP_MILLIS + " ms");
-        } else if (silentMillis >= SILENT_MILLIS && trouble == null) {
+        } else if (silentMillis >= SILENT_MILLIS + slackMillis() && trouble == null) {
             trouble = "is not answering";
             rerouteAwaiting();
             List.copyOf(unanswered.values()).forEach(call -> observer.overdue(this, call));
         }
+    }
+
+    /**
+     * How much longer to wait for a node that has lately been slow even to answer a ping. Leaving it would add copies of
+     * requests, and new connections, to a cluster that is short of time.
+     */
+    long slackMillis() {
+        return 2 * TimeUnit.NANOSECONDS.toMillis(Math.max(0, lateUntil - io.nanos())) / LATENESS_MEMORY;
     }
 
     void closeIfBelow(long keyFloor) {
@@ -273,6 +287,11 @@ final class NodeChannel implements NodeConnection.Listener {
             return false;
         }
         heardAt = open.heardNanos();
+        if (quietMillis > 2 * PING_MILLIS && quietMillis <= LONGEST_LATENESS_MILLIS) {
+            long until = io.nanos()
+                    + TimeUnit.MILLISECONDS.toNanos((long) LATENESS_MEMORY * (quietMillis - 2 * PING_MILLIS));
+            lateUntil = until - lateUntil > 0 ? until : lateUntil;
+        }
         quietMillis = 0;
         trouble = null;
         return true;

@@ -169,7 +169,9 @@ final class Router implements NodeChannel.Observer {
         }
         // A node that acknowledges appends has only queued this one, and copies sent elsewhere would add to the load.
         boolean queued = call.isAppend() && channel.appends.hasAcknowledgedSince(now - PATIENCE_NANOS);
-        if (now - call.sentAt > (queued ? QUEUED_PATIENCE_NANOS : PATIENCE_NANOS + call.holdNanos())) {
+        if (now - call.sentAt > (queued
+                ? QUEUED_PATIENCE_NANOS
+                : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))) {
             overdue(channel, call);
         }
     }
