@@ -467,6 +467,7 @@ components:
         code:
           type: string
           enum: [bad_request, bad_token, unauthenticated, forbidden, not_found, method_not_allowed, version_conflict,
-                 id_conflict, frozen, refused, too_large, overloaded, unavailable, behind, disk_full, outcome_unknown]
+                 id_conflict, frozen, refused, lost_in_restore, too_large, overloaded, unavailable, behind, disk_full,
+                 outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}

@@ -10,7 +10,9 @@ public enum ErrorCode {
     /** This node does not hold or lead the shard. Clients follow the hint, so callers never see this code. */
     MISROUTED(503),
     /** The tenant takes no new events. */
-    FROZEN(403);
+    FROZEN(403),
+    /** The token or cursor is past the place at which a restore cut its shard. */
+    LOST_IN_RESTORE(410);
 
     static final List<ErrorCode> ALL = List.of(values());
 

@@ -28,6 +28,9 @@ final class AppendRules {
     static @Nullable Rejection check(ActiveConfiguration activeConfiguration, Position before, SealedBatch batch,
             Membership membership) {
         ControlEntry controlEntry = batch.first().body() instanceof ControlEntry body ? body : null;
+        if (controlEntry != null && membership.opensEra(batch.shard(), batch.end())) {
+            return null; // The members before it are gone. The authority has named its hash, and so all before it too.
+        }
         boolean opensTerm = batch.first().term() > before.term();
         if (controlEntry != null && !keepsArchive(activeConfiguration, before, controlEntry.archived())) {
             return Rejection.BROKEN_CHAIN;

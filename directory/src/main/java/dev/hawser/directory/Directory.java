@@ -11,6 +11,7 @@ import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Eras;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.Overlay;
@@ -105,7 +106,7 @@ public final class Directory implements Membership {
             if (entry.body() instanceof EventBatch eventBatch) {
                 stateMachine.apply(eventBatch.unsequenced().events().stream()
                         .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
-                        entry.index(), eventBatch.timeMillis());
+                        entry.position(), eventBatch.timeMillis());
             }
             positions.add(entry.position());
             position = entry.position();
@@ -167,6 +168,15 @@ public final class Directory implements Membership {
     /** Null until an order has named one. */
     public @Nullable ArchiveLocation archive() {
         return stateMachine.archive();
+    }
+
+    public Eras eras() {
+        return stateMachine.eras();
+    }
+
+    @Override
+    public boolean opensEra(int shard, Position position) {
+        return eras().opens(shard, position);
     }
 
     public int shardCount() {
@@ -360,8 +370,10 @@ public final class Directory implements Membership {
     @Override
     public long keyFloor(int node) {
         Topology now = topology();
-        // A retired authority must not be able to invent a node.
-        return now.hasNode(node) ? now.node(node).keyFloor() : KeyRank.of(now.authorityFloor(), 0);
+        // A retired authority must not be able to invent a node, nor one that a restore forgot to come back.
+        return now.hasNode(node)
+                ? now.node(node).keyFloor()
+                : Math.max(KeyRank.of(now.authorityFloor(), 0), eras().keyFloor());
     }
 
     @Override

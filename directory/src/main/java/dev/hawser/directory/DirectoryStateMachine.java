@@ -16,6 +16,8 @@ import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.Era;
+import dev.hawser.directory.topology.Eras;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeState;
@@ -27,6 +29,7 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.HeadCertificate;
@@ -59,6 +62,9 @@ final class DirectoryStateMachine {
     private volatile int orderFloor;
     private volatile int level = Build.FIRST_LEVEL;
     private volatile @Nullable ArchiveLocation archive;
+    private volatile Eras eras = Eras.NONE;
+    /** Of the entry that is being applied. */
+    private long term;
 
     DirectoryStateMachine(Genesis genesis, Build build) {
         this.build = build;
@@ -81,6 +87,10 @@ final class DirectoryStateMachine {
     @Nullable
     ArchiveLocation archive() {
         return archive;
+    }
+
+    Eras eras() {
+        return eras;
     }
 
     /** Whether the record's evidence holds and it says something new. Any thread may ask. */
@@ -109,7 +119,9 @@ final class DirectoryStateMachine {
     }
 
     /** Applies the records of one entry. */
-    void apply(List<DirectoryRecord> records, Proofs proofs, long index, long timeMillis) {
+    void apply(List<DirectoryRecord> records, Proofs proofs, Position position, long timeMillis) {
+        long index = position.index();
+        term = position.term();
         Topology before = topology;
         records.forEach(record -> apply(record, proofs, index, timeMillis));
         retirements.record(index, before, topology);
@@ -220,6 +232,7 @@ final class DirectoryStateMachine {
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index);
         ArchiveLocation archiveAfter = archive;
+        Eras erasAfter = eras;
         try {
             for (Change change : command.changes()) {
                 switch (change) {
@@ -228,7 +241,7 @@ final class DirectoryStateMachine {
                     case Change.SetFrozen c -> accounted.setFrozen(c.tenant(), c.frozen());
                     case Change.IssueCredential c -> accounted.issue(c.credential());
                     case Change.RevokeCredential c -> accounted.revoke(c.id());
-                    case Change.AddNode c -> placed.add(c.node(), authority);
+                    case Change.AddNode c -> placed.add(c.node(), authority, eras.keyFloor());
                     case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
                     case Change.RemoveNode c -> placed.remove(c);
                     case Change.RestoreNode c -> placed.restore(c.node());
@@ -241,6 +254,13 @@ final class DirectoryStateMachine {
                     case Change.Place c -> placed.place(c);
                     case Change.RaiseLevel c -> raise(c, command, proofs);
                     case Change.SetArchive c -> archiveAfter = c.location();
+                    case Change.BeginEra(Era era) -> {
+                        // Anyone who has read the archive has this order, and could offer it to the old cluster.
+                        require(era.term() == term && term > erasAfter.term(),
+                                () -> "an era begins only in the cluster that was restored for it");
+                        placed.begin(era, authority);
+                        erasAfter = erasAfter.with(era);
+                    }
                     case Change.Remark _ -> {
                         // The order's outcome is its whole effect.
                     }
@@ -252,6 +272,7 @@ final class DirectoryStateMachine {
         provisioners.admit(command.changes(), authority);
         accounted.commit();
         archive = archiveAfter;
+        eras = erasAfter;
         grants.add(index, command.changes());
         if (command.changes().contains(new Change.EndOrders())) {
             orderFloor = authority + 1;

@@ -59,6 +59,7 @@ final class ChainAudit {
         if (batch.first().body() instanceof ControlEntry controlEntry) {
             acceptControl(controlEntry, before);
             next = controlEntry.configuration();
+            configuration = membership.opensEra(shard, last) ? next : configuration;
         } else {
             require(last.term() == before.term(), first, "its term was never opened");
         }

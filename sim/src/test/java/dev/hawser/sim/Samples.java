@@ -11,6 +11,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.archive.ArchiveLocation;
@@ -127,6 +128,8 @@ public final class Samples {
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
                 new Change.Remark("remark"), new Change.SetFrozen("tenant", true), new Change.EndOrders(),
+                new Change.BeginEra(new Era(1L << 32, 33, List.of(Keys.spec(6)),
+                        List.of(new Era.Cut(7, new Id128(8, 9), List.of(6))))),
                 new Change.SetArchive(new ArchiveLocation("s3://bucket", "https://host", "region")),
                 new Change.RaiseLevel(2, List.of(world.machine(1).boot().engine().signer().seal(world.cluster()))),
                 new Change.RetireAuthorities(1), new Change.Place(DIRECTORY, 1, List.of(2, 3))));

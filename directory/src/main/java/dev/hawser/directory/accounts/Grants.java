@@ -1,12 +1,14 @@
 package dev.hawser.directory.accounts;
 
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** Every {@link Grant}, at eight bytes for each credential of a bulk order. One thread adds; any thread reads. */
 public final class Grants {
@@ -23,14 +25,21 @@ public final class Grants {
     private final AtomicInteger size = new AtomicInteger();
 
     public void add(long index, List<Change> applied) {
-        int[] nodes = applied.stream().filter(Change.AddNode.class::isInstance)
-                .mapToInt(change -> ((Change.AddNode) change).node().id()).toArray();
+        int[] nodes = applied.stream().flatMap(Grants::nodesAdded).mapToInt(NodeSpec::id).toArray();
         long[] credentials = applied.stream().filter(Change.IssueCredential.class::isInstance)
                 .mapToLong(change -> ((Change.IssueCredential) change).credential().id()).toArray();
         if (nodes.length + credentials.length > 0) {
             orders.put(size.get(), new OfOrder(index, nodes, credentials));
             size.addAndGet(nodes.length + credentials.length);
         }
+    }
+
+    private static Stream<NodeSpec> nodesAdded(Change change) {
+        return switch (change) {
+            case Change.AddNode added -> Stream.of(added.node());
+            case Change.BeginEra restore -> restore.era().nodes().stream();
+            default -> Stream.empty();
+        };
     }
 
     public List<Grant> all() {

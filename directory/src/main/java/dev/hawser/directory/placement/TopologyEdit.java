@@ -5,6 +5,7 @@ import static dev.hawser.directory.records.CommandRefusedException.require;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
@@ -45,7 +46,8 @@ public final class TopologyEdit {
                 Math.max(floor, base.authorityFloor()), List.copyOf(placements));
     }
 
-    public void add(NodeSpec spec, int authority) {
+    /** After a restore, a lost node may have had this id, so the new one's keys begin at the era's floor. */
+    public void add(NodeSpec spec, int authority, long keyFloor) {
         require(spec.id() == nodes.size() + 1, () -> "the next node's id is " + (nodes.size() + 1) + ", not "
                 + spec.id() + "; ids are never used twice");
         for (NodeEntry node : nodes) {
@@ -53,7 +55,20 @@ public final class TopologyEdit {
             require(node.removed() || Collections.disjoint(List.of(spec.peer(), spec.client()),
                     List.of(other.peer(), other.client())), () -> "node " + node.id() + " already has that address");
         }
-        nodes.add(NodeEntry.joining(spec, authority, index));
+        nodes.add(NodeEntry.joining(spec, authority, index).withFloor(keyFloor));
+    }
+
+    /** No shard is handed over, since nobody is left to do so: the era's voters hold each at once. */
+    public void begin(Era era, int authority) {
+        require(era.cuts().size() == placements.size() && KeyRank.authority(era.keyFloor()) == authority,
+                () -> "an era has a cut for each shard, and keys of the authority that signs it");
+        nodes.replaceAll(node -> node.removed() ? node : node.withState(NodeState.REMOVED, index));
+        era.nodes().forEach(node -> add(node, authority, era.keyFloor()));
+        base.shards().forEach(shard -> {
+            int last = placements.get(Shards.ordinal(shard)).ordered();
+            place(new Change.Place(shard, last, era.cut(shard).voters()));
+            settle(shard, last + 1);
+        });
     }
 
     /**

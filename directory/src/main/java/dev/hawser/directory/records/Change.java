@@ -2,6 +2,7 @@ package dev.hawser.directory.records;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
@@ -94,6 +95,9 @@ public sealed interface Change {
     /** Names the archive. Whoever changes it has first copied the old one there. */
     record SetArchive(ArchiveLocation location) implements Change {}
 
+    /** Retires every node, and gives every shard to the era's. It holds only in the entry that a restore made for it. */
+    record BeginEra(Era era) implements Change {}
+
     default void write(WireWriter out) {
         switch (this) {
             case CreateTenant c -> c.id().write(out.u8(0).string(c.name())).number(c.width())
@@ -115,6 +119,7 @@ public sealed interface Change {
             case EndOrders _ -> out.u8(14);
             case RaiseLevel c -> out.u8(15).number(c.level()).list(c.consents(), Seal::write);
             case SetArchive c -> c.location().write(out.u8(16));
+            case BeginEra c -> c.era().write(out.u8(17));
         }
     }
 
@@ -137,6 +142,7 @@ public sealed interface Change {
             case 14 -> new EndOrders();
             case 15 -> new RaiseLevel(in.smallNumber(), in.list(Integer.MAX_VALUE, Seal::read));
             case 16 -> new SetArchive(ArchiveLocation.read(in));
+            case 17 -> new BeginEra(Era.read(in));
             case 20 -> new SetFrozen(in.string(), in.bool());
             default -> throw new MalformedException("unknown change");
         };
@@ -164,6 +170,7 @@ public sealed interface Change {
             case Remark c -> c.text();
             case RaiseLevel c -> "raise the level to " + c.level();
             case SetArchive c -> "set the archive to " + c.location();
+            case BeginEra c -> "restore from the archive onto " + c.era().nodes().size() + " new nodes";
             case EndOrders _ -> "end this authority's orders";
         };
     }

@@ -49,7 +49,7 @@ public final class Publisher {
         if (store == null) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node has yet to hear where the archive is");
         }
-        Catalog catalog = new Catalog(store, 0);
+        Catalog catalog = new Catalog(store, loop.directory.eras().term());
         if (packs == null || !packs.catalog().equals(catalog)) {
             packs = new DirectoryPacks(catalog);
             progress = new Progress(0, "");

@@ -11,6 +11,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Resource;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.NotInMemoryException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +125,8 @@ final class Reads {
     private void scan(FeedRead read, long after, boolean proven) {
         inTurn(read.shard, read.pending, () -> {
             if (!pages.holds(read.shard, read.feed.seen())) {
-                return Pages.OTHER_HISTORY;
+                return Objects.requireNonNullElse(
+                        LostInRestore.of(loop.directory.eras(), read.shard.id, read.feed.seen()), Pages.OTHER_HISTORY);
             }
             Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
             if (!(reply instanceof Reply.FeedPage page)) {

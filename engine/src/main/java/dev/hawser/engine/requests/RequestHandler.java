@@ -261,6 +261,10 @@ public final class RequestHandler {
         if (read.token() != null && (token == null || !tenant.shards().contains(token.shard()))) {
             return Pages.BAD_TOKEN;
         }
+        Reply.Failure lost = token == null ? null : LostInRestore.of(directory.eras(), token);
+        if (lost != null) {
+            return lost;
+        }
         return startRead(tenant.shards().shardOf(read.stream()), pending,
                 shard -> reads.read(shard, pending, read, tenant, token));
     }

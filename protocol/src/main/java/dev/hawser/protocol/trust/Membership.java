@@ -3,6 +3,7 @@ package dev.hawser.protocol.trust;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ public interface Membership {
 
     /** The lowest authority epoch that may still sign orders. */
     int authorityFloor();
+
+    /** Whether the authority has named this very entry as the shard's first after a restore. */
+    default boolean opensEra(int shard, Position position) {
+        return false;
+    }
 
     /** False if the tenant is known and has another id, or keeps that stream on another shard. */
     boolean belongs(int shard, Id128 tenantId, String tenant, String stream);
