@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * turns by deficit round robin, and each one's appends keep their order. On the loop, except where it says otherwise.
  */
 public final class FairQueue {
-    /** Any tenant may have this much proposed, and on top of it an eighth of what all have. */
+    /** Any tenant may have this much proposed, or an eighth of what all have. In a burst it may have both. */
     private static final long LEAST_TENANT_BYTES = 64 << 10;
     private static final int SHARES = 8;
+    private static final long STANDING_NANOS = 10_000_000;
     /** A tenant that has had the node to itself for this long delays nobody here, and is held back less. */
     private static final long ALONE_NANOS = 1_000_000_000;
     private static final long LEAST_WINDOW_BYTES = 3 << 20;
@@ -143,9 +144,16 @@ public final class FairQueue {
     }
 
     private boolean hasRoom(Account account) {
+        long share = proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : LEAST_TENANT_BYTES);
         return account.proposedBytes < windowBytes / 3
-                && (account.proposedBytes < LEAST_TENANT_BYTES + Math.max(account.window, proposedBytes / SHARES)
+                && (account.proposedBytes < Math.max(LEAST_TENANT_BYTES + account.window, share)
                         || clock.getAsLong() - sharedUntil >= 0);
+    }
+
+    /** Such a tenant would always use its room for bursts, which would lengthen the queue and so raise its share again. */
+    private boolean hasStandingBacklog(Account account) {
+        Queued oldest = account.waiting == null ? null : account.waiting.peek();
+        return oldest != null && clock.getAsLong() - oldest.since > STANDING_NANOS;
     }
 
     private void offerTurn(Account account) {
@@ -220,7 +228,7 @@ public final class FairQueue {
         // a commit old, so growing at the full rate would overshoot.
         if (account.waiting != null && (tookNanos > target || account.waitingBytes > 0)) {
             long change = bytes * (target - tookNanos) / (tookNanos > target ? tookNanos : 2 * target);
-            account.window = Math.clamp(account.window + change, 0, windowBytes / 3);
+            account.window = Math.clamp(account.window + change, Math.min(0, account.window), windowBytes / 3);
         }
         release(account, lane, bytes);
     }
@@ -294,8 +302,9 @@ public final class FairQueue {
     public void eachSecond() {
         accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
         if (commitTime.beginsAge(clock.getAsLong())) {
-            // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one.
-            accounts.values().forEach(each -> each.window = 0);
+            // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one. Even
+            // its least window keeps one up, if its neighbours leave little.
+            accounts.values().forEach(each -> each.window = hasStandingBacklog(each) ? -LEAST_TENANT_BYTES / 2 : 0);
         }
     }
 

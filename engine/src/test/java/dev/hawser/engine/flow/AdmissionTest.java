@@ -187,17 +187,16 @@ class AdmissionTest {
         assertEquals(0, pools.get(Resource.APPENDS).used());
     }
 
-    /** A flood may always have 64 KiB and an eighth of the rest under way, which tells once its neighbours leave little. */
     @ParameterizedTest
-    @CsvSource({"1, 15", "3, 15", "4, 30"})
-    void aFloodGetsWhatItsNeighboursLeaveAndDoesNotDelayThem(int theirs, int mostMillis) {
+    @ValueSource(ints = {1, 3, 4})
+    void aFloodGetsWhatItsNeighboursLeaveAndDoesNotDelayThem(int theirs) {
         run(12_000, () -> {
             offer(many, theirs);
             offer(one, 12);
         });
         assertTrue(one.refused > 0);
         assertEquals(0, many.refused + many.toldToRetry);
-        assertTrue(many.longestWait <= mostMillis * MILLI, "waited " + many.longestWait);
+        assertTrue(many.longestWait <= 15 * MILLI, "waited " + many.longestWait);
         assertTrue(one.committed.size() > 12_000 * (CAPACITY - theirs) * 0.98, "served " + one.committed.size());
         assertEquals(one.committed.stream().sorted().toList(), one.committed);
     }
