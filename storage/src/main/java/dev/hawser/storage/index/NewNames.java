@@ -1,7 +1,6 @@
 package dev.hawser.storage.index;
 
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -9,13 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A memtable's {@link NameRows}. The thread that adds them only keeps them: whoever needs their order sorts them. */
 final class NewNames implements NameScan.Source {
-    private final long[][] added;
+    /** End to end: a collection would have to copy rows that were objects, and the node would wait for it. */
+    private final long[] added;
     private final AtomicInteger count = new AtomicInteger();
     private final NavigableSet<long[]> sorted = new TreeSet<>(NameRows.ORDER);
     private int sortedCount;
 
     NewNames(int capacity) {
-        added = new long[capacity][];
+        added = new long[capacity * NameRows.WORDS];
     }
 
     int count() {
@@ -24,9 +24,9 @@ final class NewNames implements NameScan.Source {
 
     void add(int incarnation, long[] rows) {
         for (int at = 0; at < rows.length; at += NameRows.WORDS) {
-            long[] row = Arrays.copyOfRange(rows, at, at + NameRows.WORDS);
-            row[1] = Section.secondWord(row[1], incarnation);
-            added[count.get()] = row;
+            int to = count.get() * NameRows.WORDS;
+            System.arraycopy(rows, at, added, to, NameRows.WORDS);
+            added[to + 1] = Section.secondWord(rows[at + 1], incarnation);
             count.setRelease(count.get() + 1);
         }
     }
@@ -38,20 +38,13 @@ final class NewNames implements NameScan.Source {
     }
 
     /** Only once no more are added. */
-    synchronized TableBuilder.Rows inOrder() {
-        Iterator<long[]> rows = catchUp().iterator();
-        return writer -> {
-            boolean more = rows.hasNext();
-            if (more) {
-                writer.add(rows.next(), 0);
-            }
-            return more;
-        };
+    TableBuilder.Rows inOrder() {
+        return new SortedRows(Section.NAMES, added, count.get());
     }
 
     private NavigableSet<long[]> catchUp() {
         for (int end = count.get(); sortedCount < end; sortedCount++) {
-            sorted.add(added[sortedCount]);
+            sorted.add(Arrays.copyOfRange(added, sortedCount * NameRows.WORDS, (sortedCount + 1) * NameRows.WORDS));
         }
         return sorted;
     }

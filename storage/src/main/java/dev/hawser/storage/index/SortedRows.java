@@ -1,6 +1,7 @@
 package dev.hawser.storage.index;
 
 import java.io.IOException;
+import java.util.Arrays;
 
 /** One section of a frozen memtable, in order of key. */
 final class SortedRows implements TableBuilder.Rows {
@@ -24,8 +25,7 @@ final class SortedRows implements TableBuilder.Rows {
         for (int row = 0; row < count; row++) {
             keys[row] = ((words[row * section.words] ^ Long.MIN_VALUE) & ~ROW_MASK) | row;
         }
-        order = radixSorted(keys);
-        settleTies();
+        order = settleTies(radixSorted(keys));
     }
 
     private static long[] radixSorted(long[] keys) {
@@ -53,17 +53,33 @@ final class SortedRows implements TableBuilder.Rows {
         return (int) (key >>> shift) & ((1 << DIGIT_BITS) - 1);
     }
 
-    /** Rows with one first word arrived in order, so only chance ties in the top 40 bits are left to insert. */
-    private void settleTies() {
-        for (int i = 1; i < order.length; i++) {
-            long key = order[i];
-            int place = i;
-            for (; place > 0 && ((key ^ order[place - 1]) & ~ROW_MASK) == 0
-                    && section.compare(words, offset(order[place - 1]), words, offset(key)) > 0; place--) {
-                order[place] = order[place - 1];
+    /** Orders the rows whose first words have one top, and drops repeats, which names with a long beginning have. */
+    private long[] settleTies(long[] keys) {
+        int kept = 0;
+        for (int from = 0, to = 1; from < keys.length; from = to++) {
+            boolean ascending = true;
+            for (; to < keys.length && ((keys[to] ^ keys[from]) & ~ROW_MASK) == 0; to++) {
+                ascending = ascending && compare(keys[to - 1], keys[to]) < 0;
             }
-            order[place] = key;
+            if (ascending) {
+                // As a stream's versions are, which arrive in order.
+                System.arraycopy(keys, from, keys, kept, to - from);
+                kept += to - from;
+                continue;
+            }
+            Long[] tied = Arrays.stream(keys, from, to).boxed().toArray(Long[]::new);
+            Arrays.sort(tied, this::compare);
+            for (int i = 0; i < tied.length; i++) {
+                if (i == 0 || section != Section.NAMES || compare(tied[i - 1], tied[i]) != 0) {
+                    keys[kept++] = tied[i];
+                }
+            }
         }
+        return kept == keys.length ? keys : Arrays.copyOf(keys, kept);
+    }
+
+    private int compare(long key, long other) {
+        return section.compare(words, offset(key), words, offset(other));
     }
 
     private int offset(long key) {
