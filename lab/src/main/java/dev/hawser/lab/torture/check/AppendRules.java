@@ -47,7 +47,8 @@ final class AppendRules {
                 checkVersionConflict(append);
             } else if (call.failedWith(ErrorCode.ID_CONFLICT)) {
                 checkIdConflict(append);
-            } else if (!call.inconclusive() && !call.failedWith(ErrorCode.MISROUTED)) {
+            } else if (!call.inconclusive() && !call.failedWith(ErrorCode.MISROUTED)
+                    && !call.failedWith(ErrorCode.FROZEN)) {
                 violations.add(Rule.WRONG_REFUSAL, append);
             }
         }

@@ -93,10 +93,12 @@ public final class Checker {
 
     private void judge() {
         FenceRules fences = new FenceRules(history.all(Line.Fence.class), violations);
+        FreezeRules freezes = new FreezeRules(history.all(Line.Freeze.class), violations);
         for (StreamLog log : logs.values()) {
             new AppendRules(log, violations).check();
             new ReadRules(log, violations).check();
             fences.check(log);
+            freezes.check(log);
         }
         if (history.finished()) {
             logs.values().forEach(this::requireReadBack);

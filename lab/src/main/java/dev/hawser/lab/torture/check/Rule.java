@@ -27,6 +27,7 @@ public enum Rule {
     FALSE_CONFLICT("P6", "a conflict was reported that the log does not bear out"),
     CONDITION_IGNORED("P6", "an append was saved at another version than it expected"),
     TRESPASS("P7", "a request was served that its credential or token does not allow"),
+    FREEZE_IGNORED("P7", "a frozen tenant took a new event"),
     LEAK("P7", "a reply reveals another tenant's data, name or existence"),
     REPLICA_DIFFERS("P8", "a replica's own copy differs from the log"),
     REMOVED_ANSWERED("P9", "a removed node served a request"),

@@ -27,6 +27,7 @@ public enum FaultKind {
     CLOCK_JUMP(Group.SHIM, ShimFaults::jumpClocks),
     ROTATE(Group.CHANGE, Changes::rotate),
     ROTATE_AUTHORITY(Group.CHANGE, Changes::rotateAuthority),
+    FREEZE(Group.CHANGE, TenantFaults::freeze),
     MOVE(Group.CHANGE, Changes::move),
     DRAIN(Group.CHANGE, Changes::drain),
     REMOVE(Group.CHANGE, Retirements::remove),

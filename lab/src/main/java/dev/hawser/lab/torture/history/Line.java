@@ -105,6 +105,16 @@ public sealed interface Line {
         }
     }
 
+    /**
+     * A tenant was frozen, and then unfrozen.
+     *
+     * @param start before the first command began
+     * @param holds after it returned
+     * @param lifting before the second began
+     * @param end after that returned
+     */
+    record Freeze(String tenant, long start, long holds, long lifting, long end) implements Line {}
+
     /** A tenant's request that reached a node's old key after the command that retired it had returned. */
     record Overheard(long at, int node, Call.Via via, String request) implements Line {}
 

@@ -110,6 +110,11 @@ public final class Workload implements AutoCloseable {
         trespasser.revokeOne(admin);
     }
 
+    /** No check that shards take writes uses it. */
+    public String busiestTenant() {
+        return tenants.of(0).getFirst().stream.tenant();
+    }
+
     public int shardOfRevokedKeys() {
         return trespasser.shard();
     }

@@ -44,6 +44,8 @@ class CheckerTest {
     private static final Line START = new Line.Start(1, 0, "cluster", 0);
     private static final Line END = new Line.End(1, 1000);
 
+    private static final Line FREEZE = new Line.Freeze("acme", 20, 30, 70, 80);
+
     private record Case(String name, Set<Rule> broken, List<Line> lines) {}
 
     private static Case bad(String name, Rule rule, Line... lines) {
@@ -59,6 +61,13 @@ class CheckerTest {
             good("a read that overlaps a write misses it", acked(10, "a", 1), fresh(12, ""), fresh(30, "a")),
             good("an unknown append lands much later", failed(10, "a", "outcome_unknown"), acked(20, "b", 1),
                     fresh(30, "b"), fresh(40, "ba")),
+            good("a freeze refuses what is new, and answers a retry", acked(10, "a", 1), FREEZE, acked(28, "b", 2),
+                    failed(40, "c", "frozen"), duplicate(50, "a", 1), acked(90, "c", 3)),
+            bad("a frozen tenant takes an event", Rule.FREEZE_IGNORED, FREEZE, acked(40, "a", 1)),
+            bad("a frozen tenant takes an event unawares", Rule.FREEZE_IGNORED, FREEZE,
+                    failed(40, "a", "outcome_unknown"), fresh(50, "a")),
+            bad("a retry is called frozen", Rule.WRONG_REFUSAL, acked(10, "a", 1), FREEZE, failed(40, "a", "frozen")),
+            bad("a freeze outlasts its end", Rule.WRONG_REFUSAL, FREEZE, failed(90, "a", "frozen")),
             good("a refused append is repeated", failed(10, "a", "unavailable"), acked(20, "a", 1), fresh(30, "a")),
             good("a repeat gets the first result", failed(10, "a", "outcome_unknown"), duplicate(20, "a", 1)),
             good("a repeat with other metadata gets the first result", failed(10, "a", "outcome_unknown"),
