@@ -1,5 +1,6 @@
 package dev.hawser.storage.index;
 
+import dev.hawser.api.Cursor;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ public final class Index {
             View searched = view;
             List<NameScan.Source> sources = new ArrayList<>();
             searched.memtables.forEach(memtable -> sources.add(memtable.names));
-            searched.tables.forEach(table -> sources.add(table.section(Section.NAMES)::ceiling));
+            searched.tables.forEach(table -> sources.add(table.section(Section.NAMES).new Cursor()));
             try {
                 return NameScan.names(sources, incarnation, tenantId, from, limit);
             } catch (IllegalStateException unmapped) {

@@ -104,25 +104,47 @@ final class TableSection {
         return rowSecond != second ? rowSecond > second : hasVersion && rowVersion > version;
     }
 
-    /** The least row at or above a whole row, among those with its first two words, or null. */
-    long @Nullable [] ceiling(long[] key) {
-        long[] row = new long[rowWords];
-        long bucket = bucketAt(TableLayout.bucketOf(key[0], buckets));
-        copyChecked(bucket, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
-        long low = row[0];
-        copyChecked(bucket + TableLayout.BUCKET_BYTES, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, row);
-        long[] least = null;
-        for (long high = row[0]; low < high;) {
-            long middle = (low + high) >>> 1;
-            copyRow(middle, row);
-            if (Arrays.compare(row, key) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-                least = row.clone();
-            }
+    /** For one thread's scan of whole rows. A seek just past the last row that it gave reads only the next. */
+    final class Cursor implements NameScan.Source {
+        private long number;
+        private long @Nullable [] last;
+
+        @Override
+        public long @Nullable [] ceiling(long[] key) {
+            long[] row = last != null && Arrays.compare(last, key) < 0 && number + 1 < rows ? row(++number) : null;
+            last = row != null && Arrays.compare(row, key) >= 0 ? row : seek(key);
+            return last != null && last[0] == key[0] && last[1] == key[1] ? last : null;
         }
-        return least != null && least[0] == key[0] && least[1] == key[1] ? least : null;
+
+        /** Looks only in the key's bucket. */
+        private long @Nullable [] seek(long[] key) {
+            long bucket = bucketAt(TableLayout.bucketOf(key[0], buckets));
+            long[] least = null;
+            for (long low = firstRow(bucket), high = firstRow(bucket + TableLayout.BUCKET_BYTES); low < high;) {
+                long middle = (low + high) >>> 1;
+                long[] row = row(middle);
+                if (Arrays.compare(row, key) < 0) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                    number = middle;
+                    least = row;
+                }
+            }
+            return least;
+        }
+
+        private long firstRow(long bucket) {
+            long[] word = new long[1];
+            copyChecked(bucket, BUCKET_WORDS, TableLayout.FILTER_WORDS, 1, word);
+            return word[0];
+        }
+
+        private long[] row(long at) {
+            long[] row = new long[rowWords];
+            copyRow(at, row);
+            return row;
+        }
     }
 
     private void copyRow(long number, long[] row) {
