@@ -4,8 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 
@@ -22,10 +20,6 @@ public record Content(long size, Source source) {
     public static Content of(List<byte[]> parts) {
         return new Content(parts.stream().mapToLong(part -> part.length).sum(), () -> new SequenceInputStream(
                 Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList())));
-    }
-
-    public static Content of(Path file) throws IOException {
-        return new Content(Files.size(file), () -> Files.newInputStream(file));
     }
 
     public InputStream open() throws IOException {
