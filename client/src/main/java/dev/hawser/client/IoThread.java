@@ -26,6 +26,13 @@ final class IoThread {
     static final Reply.Failure CLOSED = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the client is closed");
     private static final System.Logger LOG = System.getLogger(IoThread.class.getName());
     private static final int TICK_MILLIS = 25;
+    /**
+     * A sweep costs as much as there are calls waiting. Held to a fifth of the thread's time, it cannot keep the thread from
+     * reading the answers that they wait for.
+     */
+    private static final int TICK_SPACING = 5;
+    private static final int AVERAGED_SWEEPS = 4;
+    private static final int LONGEST_TICK_MILLIS = 1000;
     private static final int WAKE_MILLIS = 5;
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(Lease.MILLIS);
     /** Reading replies must get its turn however fast calls are submitted. */
@@ -41,6 +48,7 @@ final class IoThread {
     private @Nullable PendingCall newest;
     private long nextId;
     private long ticks;
+    private long usualSweepNanos;
     private boolean ticking;
     private boolean waking;
 
@@ -185,7 +193,14 @@ final class IoThread {
         if (!ticking) {
             return;
         }
-        io.schedule(this::tick, TICK_MILLIS);
+        io.schedule(this::tick, (int) Math.max(TICK_MILLIS,
+                Math.min(LONGEST_TICK_MILLIS, TimeUnit.NANOSECONDS.toMillis(TICK_SPACING * usualSweepNanos))));
+        long began = now();
+        sweep();
+        usualSweepNanos += (now() - began - usualSweepNanos) / AVERAGED_SWEEPS;
+    }
+
+    private void sweep() {
         router.tick(TICK_MILLIS);
         if (++ticks % 2 == 0) {
             List<PendingCall> calls = new ArrayList<>();

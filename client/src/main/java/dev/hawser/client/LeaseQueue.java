@@ -19,6 +19,9 @@ final class LeaseQueue {
     /** Each is looked at again this often, since another node or another shard's members may do for it. */
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** With more waiting, judging them all at each witness's answer would delay the next answer. They wait for a tick. */
+    private static final int FEW_SHARDS = 256;
+
     private record Held(PendingCall call, Runnable retry) {}
 
     /** The first call's node stands for all, since it is the shard's members that they wait for. Null waits for routes. */
@@ -41,7 +44,7 @@ final class LeaseQueue {
     void hold(int shard, @Nullable Identity node, PendingCall call, Runnable retry) {
         queues.computeIfAbsent(shard, key -> new Queue(node, ioThread.now(), new ArrayList<>())).held
                 .add(new Held(call, retry));
-        listening.set(true);
+        listening.set(queues.size() <= FEW_SHARDS);
     }
 
     private void wake() {
@@ -55,7 +58,7 @@ final class LeaseQueue {
     }
 
     private void releaseDecided() {
-        listening.set(!queues.isEmpty());
+        listening.set(!queues.isEmpty() && queues.size() <= FEW_SHARDS);
         List.copyOf(queues.keySet()).forEach(this::releaseIfDecided);
     }
 
