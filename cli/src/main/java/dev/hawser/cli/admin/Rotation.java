@@ -45,6 +45,7 @@ final class Rotation {
     /** The rank that each node's floor must reach. */
     private final Map<Integer, Long> goals = new TreeMap<>();
     private final Set<Integer> unissued = new TreeSet<>();
+    private @Nullable Retirement retirement;
 
     Rotation(Admin admin, Authority authority) {
         this.admin = admin;
@@ -108,9 +109,18 @@ final class Rotation {
         return goals.keySet();
     }
 
+    private Retirement confirmRetirement(ClusterStatus status) throws InterruptedException {
+        if (retirement == null) {
+            // A view's topology can be a moment newer than its version.
+            long index = Math.max(status.directory().version(), admin.directory().version());
+            retirement = new Retirement(admin, status.topology(), index, Set.copyOf(goals.keySet()), Set.of());
+        }
+        retirement.confirm();
+        return retirement;
+    }
+
     /** Waits until the rotation is finished, or the time is up. */
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
-        Retirement retirement = null;
         while (true) {
             ClusterStatus status = Waiting.outlast(deadline, admin::status);
             List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
@@ -123,12 +133,7 @@ final class Rotation {
             terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size()
                     + " nodes; " + Names.count(shards.size(), "shard") + " yet to retire old ones");
             if (nodes.isEmpty() && late.isEmpty() && unissued.isEmpty()) {
-                if (retirement == null) {
-                    // A view's topology can be a moment newer than its version.
-                    long index = Math.max(status.directory().version(), admin.directory().version());
-                    retirement = new Retirement(admin, topology, index, Set.copyOf(goals.keySet()), Set.of());
-                }
-                retirement.confirm();
+                Waiting.outlast(deadline, () -> confirmRetirement(status));
             }
             if ((late.isEmpty() && nodes.isEmpty() && shards.isEmpty()) || !deadline.pause()) {
                 return new Remaining(Stream.concat(nodes.stream(), unissued.stream()).sorted().toList(), shards,

@@ -10,7 +10,6 @@ import dev.hawser.protocol.Shards;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The options of a command whose order goes on in the cluster, whether or not the command waits for it. */
@@ -21,12 +20,16 @@ final class Waiting {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "600", description = "Stop waiting after this long (default: ${DEFAULT-VALUE}). The work goes on.")
     int seconds;
 
+    interface Look<T> {
+        T get() throws InterruptedException;
+    }
+
     Deadline deadline() {
         return new Deadline(Duration.ofSeconds(noWait ? 0 : seconds));
     }
 
     /** Looks at the cluster for a loop that waits, which an outage shorter than the wait must not end. */
-    static <T> T outlast(Deadline deadline, Supplier<T> look) throws InterruptedException {
+    static <T> T outlast(Deadline deadline, Look<T> look) throws InterruptedException {
         while (true) {
             try {
                 return look.get();

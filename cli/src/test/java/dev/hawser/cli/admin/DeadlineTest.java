@@ -8,7 +8,6 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.cli.support.CliException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class DeadlineTest {
@@ -21,7 +20,7 @@ class DeadlineTest {
                 () -> Waiting.outlast(new Deadline(Duration.ZERO), failingTwice(ErrorCode.UNAVAILABLE)));
     }
 
-    private static Supplier<Integer> failingTwice(ErrorCode code) {
+    private static Waiting.Look<Integer> failingTwice(ErrorCode code) {
         AtomicInteger looks = new AtomicInteger();
         return () -> {
             if (looks.incrementAndGet() < 3) {
