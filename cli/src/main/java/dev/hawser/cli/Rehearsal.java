@@ -13,6 +13,7 @@ import dev.hawser.client.Profile;
 import dev.hawser.node.Node;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.runtime.NodeThreads;
+import dev.hawser.protocol.log.Run;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -51,6 +53,7 @@ public final class Rehearsal {
                     Readiness.awaitWritable(client, cluster.ids(), Duration.ofSeconds(30), _ -> {});
                 }
                 rehearse(new InProcess(cluster.adminProfile()), dir.resolve("receipt").toString());
+                rehearseMoves(cluster);
                 rehearseHttps(cluster);
                 rehearseLongReads(cluster, dir.resolve("export").toString());
             } finally {
@@ -59,6 +62,15 @@ public final class Rehearsal {
         } finally {
             Folders.delete(dir);
         }
+    }
+
+    /** Otherwise a node would load and link all this under load, at its first move or failover. */
+    private static void rehearseMoves(LocalCluster cluster) throws IOException {
+        try (HawserClient client = cluster.connect()) {
+            Stream.generate(() -> client.appendAsync("t", "s", List.of(Events.json("T", "{}"))))
+                    .limit(2 * Run.MAX_ENTRIES).toList().forEach(CompletableFuture::join);
+        }
+        new InProcess(cluster.adminProfile()).run("", "shards", "move", "--count", "2");
     }
 
     /** A node with one core would otherwise stop its replicas for a second, to load all this at its first request. */
@@ -108,7 +120,5 @@ public final class Rehearsal {
         hawser.json("", "status");
         hawser.run("", "receipt", "t", "s", "1", "--out", receipt);
         hawser.json("", "verify", receipt);
-        // Otherwise a node would load and link all this on its event loop, at its first move or failover.
-        hawser.run("", "shards", "move", "--count", "2");
     }
 }

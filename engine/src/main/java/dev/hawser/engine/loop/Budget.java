@@ -21,7 +21,7 @@ public final class Budget {
     /** How long unspent time is kept: a turn or two, so that slices never come in a crowd. */
     private static final long SAVED_NANOS = 10_000_000;
     /** For each core. A slice that took longer met a pause or a stuck disk, which is no reason to rest. */
-    private static final long MOST_DEBT_NANOS = 20_000_000;
+    private static final long MOST_DEBT_NANOS = 50_000_000;
     /** With no idle time and a loop this late, callers are queueing, if only in their sockets. */
     private static final double NO_IDLE = 0.02;
     private static final long LATE_NANOS = 10_000_000;
@@ -62,6 +62,7 @@ public final class Budget {
     private long filledAt;
     private long overcounted;
     private int waiting;
+    private int offloaded;
 
     public Budget(Settings settings, Counters counters, long now) {
         this.settings = settings;
@@ -128,6 +129,14 @@ public final class Budget {
         waiting++;
     }
 
+    /**
+     * Counts slices that run on other threads: 1 as one starts, and -1 as it ends. Their cost is not known until then, and
+     * code that runs for the first time costs a hundred deposits, so each core has only one at a time.
+     */
+    void offloaded(int change) {
+        offloaded += change;
+    }
+
     /** Pays for a slice now, unless it would have to wait. */
     public boolean tryCharge(Urgency urgency, long nanos) {
         Queue queue = queues.get(urgency.ordinal());
@@ -177,8 +186,11 @@ public final class Budget {
     }
 
     private long nanosUntilDue(Queue queue) {
-        return queue.urgency == Urgency.BLOCKING || isUnlimited()
-                ? 0
+        if (queue.urgency == Urgency.BLOCKING || isUnlimited()) {
+            return 0;
+        }
+        return offloaded >= cores && queue.urgency != Urgency.INDEX
+                ? Long.MAX_VALUE
                 : Math.min(queue.own.nanosUntilPaid(), spare.nanosUntilPaid());
     }
 }

@@ -109,11 +109,13 @@ public final class Loop {
     public <T extends @Nullable Object> long startSlice(Urgency urgency, Supplier<T> work, ObjLongConsumer<T> then) {
         record Timed<T extends @Nullable Object>(T result, long nanos) {}
         long deposit = Budget.SLICE_NANOS / 4;
+        budget.offloaded(1);
         this.<Timed<T>>offload(() -> {
             long began = platform.cpuNanos();
             T result = work.get();
             return new Timed<T>(result, platform.cpuNanos() - began);
         }, timed -> {
+            budget.offloaded(-1);
             then.accept(timed.result, timed.nanos);
             budget.charge(urgency, -deposit);
         });

@@ -56,6 +56,7 @@ public final class FileDisk implements Disk {
             OwnerOnly.createFolders(path);
             Syncs.syncParents(path);
         }
+        Thread.ofPlatform().daemon().name("hawser-linker").start(Libc::link);
         return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
     }
 

@@ -43,6 +43,18 @@ final class Libc {
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
+    /** Makes each call once, in vain. Linking them takes a tenth of a second, which a busy node could not spare. */
+    static void link() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment words = arena.allocate(ValueLayout.JAVA_LONG, 2);
+            int none = openForReading(Path.of(""));
+            advise(none, 0, 0, ADVICE_RANDOM);
+            read(none, words, 0, NO_WAIT, words);
+            submit(0, words, 0);
+            close(none);
+        }
+    }
+
     /** Returns a descriptor, or -1. */
     static int openForReading(Path file) {
         return open(file, READ_ONLY_CLOSE_ON_EXEC);
