@@ -18,6 +18,7 @@ import dev.hawser.protocol.trust.ProofException;
 import dev.hawser.protocol.trust.RoutesProof;
 import dev.hawser.protocol.trust.TrustChain;
 import dev.hawser.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,12 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
     private final Hash cluster;
     private final VerifyingKey firstAuthority;
     private final RoutesProof evidence;
+    /** Shared by all routes that follow from one founding. */
+    private final RecentSteps steps;
 
     private ProvenRoutes(Hash cluster, VerifyingKey firstAuthority, DirectoryHead head, ClusterMap map,
-            Retirements known, RoutesProof evidence) {
+            Retirements known, RoutesProof evidence, RecentSteps steps) {
+        this.steps = steps;
         this.evidence = evidence;
         this.cluster = cluster;
         this.firstAuthority = firstAuthority;
@@ -55,17 +59,20 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
         ClusterMap map = founding.map();
         return new ProvenRoutes(cluster, founding.authority(),
                 new DirectoryHead(0, ClusterMap.digest(map.encode()), 0, Hash.ZERO), map,
-                learn(fromProfile, map, List.of(), List.of()), new RoutesProof(null, List.of(), List.of(), null, null));
+                learn(fromProfile, map, List.of(), List.of()), new RoutesProof(null, List.of(), List.of(), null, null),
+                new RecentSteps());
     }
 
     /** See {@link SignedRoutes.Proof}. */
     static ProvenRoutes from(@Nullable ProvenRoutes base, Hash cluster, Retirements fromProfile,
             Reply.RoutesProof reply) {
         try {
+            if (base != null) {
+                return base.steps.take(base, ByteBuffer.wrap(reply.proof()),
+                        () -> base.advance(RoutesProof.decode(reply.proof())));
+            }
             RoutesProof proof = RoutesProof.decode(reply.proof());
-            return (base != null
-                    ? base
-                    : founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]), fromProfile))
+            return founding(cluster, Objects.requireNonNullElse(proof.genesis(), new byte[0]), fromProfile)
                     .advance(proof);
         } catch (MalformedException e) {
             throw new ProofException(Objects.requireNonNull(e.getMessage()));
@@ -87,8 +94,8 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
         RoutesProof given = later.evidence;
         ProvenRoutes next = later.version() == version()
                 ? this
-                : advance(new RoutesProof(null, given.successions(), given.membershipProofs(), given.certificate(),
-                        later.map.encode()));
+                : steps.take(this, later, () -> advance(new RoutesProof(null, given.successions(),
+                        given.membershipProofs(), given.certificate(), later.map.encode())));
         ProofException.require(next.head.equals(later.head), "two heads have one version");
         return next;
     }
@@ -134,7 +141,8 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
                 .mapToInt(seal -> KeyRank.authority(seal.signer().rank())).max().orElse(0);
         return new ProvenRoutes(cluster, firstAuthority, next, nextMap,
                 learn(known, nextMap, authorities.subList(0, used + 1), List.of(signers)),
-                new RoutesProof(null, proof.successions(), handoversTo(signers, chain, proof), certificate, null));
+                new RoutesProof(null, proof.successions(), handoversTo(signers, chain, proof), certificate, null),
+                steps);
     }
 
     /**
