@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The way into the directory. On its leader, it appends orders and reports, and publishes what commits as deltas.
@@ -237,9 +238,14 @@ public final class DirectoryWriter {
         });
     }
 
-    /** Between two records of finished moves. Each makes new routes, which every node and client must check. */
+    /**
+     * Between two records of finished moves. Each makes new routes, which every node and client must check, so while more
+     * moves are to come most of a client's rounds are spared that.
+     */
     private long settlingNanos() {
-        return 2 * loop.timeouts.failure();
+        boolean moreToCome = !reports.isEmpty() && IntStream.range(0, loop.directory.shardCount())
+                .filter(shard -> loop.directory.topology().placement(shard).moving()).count() > reports.size();
+        return moreToCome ? 2 * loop.timeouts.stragglers() : 2 * loop.timeouts.failure();
     }
 
     /** Every node pays for every delta, so reports that come in a crowd share one. */
