@@ -30,6 +30,7 @@ public final class CatchUp {
     private static final int BUSY_WINDOW = 4;
     /** With no callers to delay, a longer queue keeps the receiver's threads fed. */
     private static final int QUIET_WINDOW = 8;
+    private static final int QUIET_READS = 4;
     /** So often, a slice serves the newest entries instead: shards then finish one by one, however fast they all grow. */
     private static final int NEWEST_EVERY = 4;
     /** A shard that has waited long has grown much, which must not all be sent at once. */
@@ -193,11 +194,19 @@ public final class CatchUp {
         }
     }
 
+    /** A read holds its shards until it ends. With no callers to delay, each leaves some for others that run beside it. */
+    private int shardsPerSlice(Lane lane) {
+        return loop.budget.isUnlimited()
+                ? Math.min(SHARDS_PER_SLICE, Math.ceilDiv(lane.queue.size(), Math.max(1, QUIET_READS - lane.reading)))
+                : SHARDS_PER_SLICE;
+    }
+
     /** Starts the read of one slice, and returns a deposit for it. */
     private long start(Lane lane) {
         boolean newest = ++lane.started % NEWEST_EVERY == 0;
         List<Read> reads = new ArrayList<>();
-        while (reads.size() < SHARDS_PER_SLICE && !lane.queue.isEmpty()) {
+        int shards = shardsPerSlice(lane);
+        while (reads.size() < shards && !lane.queue.isEmpty()) {
             Waiting next = newest ? lane.queue.removeLast() : lane.queue.removeFirst();
             Backlog backlog = next.backlog;
             if (convoys.isAhead(backlog)) {
