@@ -63,6 +63,10 @@ public final class Succession implements Elections {
     @Override
     public void won(Cause cause) {
         campaigns.won();
+        if (cause != Cause.HAND_OVER) {
+            // Appends have queued during the election, and a removal's copies begin at that very moment.
+            loop.budget.yieldUntil(loop.now() + loop.timeouts.stragglers());
+        }
         loop.counters.add(cause == Cause.HAND_OVER ? Counters.Kind.HAND_OVERS_TAKEN : Counters.Kind.ELECTIONS_WON, 1);
     }
 

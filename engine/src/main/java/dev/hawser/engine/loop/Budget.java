@@ -103,14 +103,20 @@ public final class Budget {
         observedAt = now;
         // Nodes that share a machine all see the same idle cores.
         cores = Math.min(load.cores(), Math.max(1, settings.cores()));
-        spare.share = congested ? 0 : PART_OF_IDLE * idle * cores;
         if (congested || (load.idle() < NO_IDLE && late > LATE_NANOS)) {
-            yieldUntil = now + YIELD_NANOS;
+            yieldUntil(now + YIELD_NANOS);
         }
+        boolean yielding = yieldUntil - now > 0;
+        spare.share = yielding ? 0 : PART_OF_IDLE * idle * cores;
         for (Queue queue : queues) {
-            boolean yields = yieldUntil - now > 0 && queue.urgency.compareTo(Urgency.INDEX) > 0;
+            boolean yields = yielding && queue.urgency.compareTo(Urgency.INDEX) > 0;
             queue.own.share = leastShare(queue.urgency) * cores * (yields ? PART_WHILE_YIELDING : 1);
         }
+    }
+
+    /** Leaves all but a little to callers, who have a queue to work off. */
+    public void yieldUntil(long time) {
+        yieldUntil = time - yieldUntil > 0 ? time : yieldUntil;
     }
 
     /** Whether there is nobody to delay, so that work runs as fast as it can. */
