@@ -20,6 +20,7 @@ class NodeChannelTest {
     private final List<Long> pingedAt = new ArrayList<>();
     private final List<Long> overdueAt = new ArrayList<>();
     private long millis;
+    private long answersAt = Long.MAX_VALUE;
 
     private void waitWhileOthersAreAnsweredUntil(long lastAnswerMillis) {
         Quiet quiet = new Quiet();
@@ -47,6 +48,14 @@ class NodeChannelTest {
         waitWhileOthersAreAnsweredUntil(300);
         assertEquals(List.of(400L, 800L), pingedAt);
         assertEquals(List.of(650L), overdueAt);
+    }
+
+    @Test
+    void aNodeThatHasJustBeenSlowIsGivenLonger() {
+        answersAt = 325;
+        waitWhileOthersAreAnsweredUntil(0);
+        // It was 100 ms later than a ping may be, which adds twice that, less what has been forgotten since.
+        assertEquals(List.of(325L + 500), overdueAt);
     }
 
     @Test
@@ -89,7 +98,7 @@ class NodeChannelTest {
 
         @Override
         public long heardNanos() {
-            return 0;
+            return millis < answersAt ? 0 : 1;
         }
 
         @Override

@@ -90,6 +90,24 @@ class BudgetTest {
         });
     }
 
+    /** Otherwise their leader would read the history once for each. */
+    @Test
+    void newMembersKeepToThePaceOfTheSlowest() {
+        play(0, (s, traffic) -> {
+            Traffic more = new Traffic(s, Stage.TENANT, s.key).start(400);
+            s.until("there is a long history", () -> s.committed(s.a) > 3000);
+            more.stop();
+            Machine slow = s.nodes.get(5);
+            Machine quick = s.nodes.get(6);
+            leaveIdle(s, 0, slow);
+            long end = s.last(s.a).index();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, slow, quick));
+            s.until("the quick one has most of it", () -> hasCopied(s, quick, end * 9 / 10));
+            assertTrue(hasCopied(s, slow, end / 2), "the slow one has " + s.last(slow).index() + " of " + end);
+            s.untilMoved(s.a, s.b, s.c, slow, quick);
+        });
+    }
+
     /** Only the case with a history fails if a copy pays for its shard's growth. */
     @ParameterizedTest
     @CsvSource({"0, 20", "262144, 8"})

@@ -14,6 +14,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
 import dev.hawser.peer.message.Message;
@@ -37,10 +38,28 @@ import dev.hawser.sim.world.World;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Keys that are rotated, retired, stolen or another cluster's. */
 class KeyFaultsTest {
+    @Test
+    void aRotationRetiresItsKeysTogetherThoughOneNodeIsLate() {
+        Stage.play(s -> {
+            Topology before = s.a.boot().engine().directory().topology();
+            LongSupplier retired = () -> before.members().stream()
+                    .filter(node -> s.a.boot().engine().directory().keyFloor(node.id()) > node.keyFloor()).count();
+            Stage.Dam reports = s.dam((from, _, message) -> from.machine.equals(s.e)
+                    && message instanceof Message.Report);
+            s.operator.rotateKeys(Stage.ids(s.a, s.b, s.c, s.d, s.e));
+            s.until("E has reported", () -> !reports.held.isEmpty());
+            s.run(2 * SECOND);
+            reports.remove();
+            s.until("a key is retired", () -> retired.getAsLong() > 0);
+            assertEquals(5, retired.getAsLong());
+        });
+    }
+
     @Test
     void aRetirementDoesNotWaitInTheQueueOfShardCopies() {
         int shards = 60;
