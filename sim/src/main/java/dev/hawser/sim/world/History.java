@@ -191,7 +191,11 @@ public final class History {
     /** Records that a replica has committed {@code log} through {@code index}. */
     void commit(Boot boot, List<Fact> log, int index) {
         Fact last = log.get(index - 1);
-        if (isExcused(boot, last.entry.position())) {
+        if (!isCommitted(last) && mayBeMisled(boot) && isExcused(boot, log.getLast().entry.position())) {
+            // The acks of a forgery also count for the true entries before it, which a later leader may have replaced.
+            excused.computeIfAbsent(boot.machine, _ -> new HashSet<>()).add(last.entry.hash());
+        }
+        if (!isCommitted(last) && isExcused(boot, last.entry.position())) {
             boot.machine.markBehind();
             world.reach(Landmark.REPLICA_MISLED, boot);
             return;
