@@ -126,6 +126,23 @@ Afterwards all ten disks verified, with equal counts of events among each cluste
 | A flood in a run's first seconds fails its neighbours' appends | 145 failed, against 43 with 48d06e0 on the same seed, and none in the later floods of either. All JVMs are cold then, and share 8 cores. |
 | A partition in those seconds stalls a shard for 4.6 s | 2.0 s with 48d06e0. In the 17 later ones the slowest append took 1.2 s, against 0.9 s. One run of each. |
 
+### With the new checks
+
+These ran on 5c60aad6 with torture's two new rules.
+
+| Run | Seeds | Result |
+|---|---|---|
+| Torture on 8 cores: faults that hold feeds back; planned work alone | 812010801 and 02 | Passed: 62 faults, 181,148 appends acknowledged |
+| Simulator: 3,000 with clients | from 812109200000 | Passed |
+| Simulator: 5,000 with a thief | from 812109100000 | 812109103379 failed `OneOrder`, by the check's mistake |
+
+In that seed, keys whose retirement was incomplete acked a forged tail, and so committed a deposed leader's true entry before it. The excuse
+covered only forged entries. It now covers those before them, at that machine and until it hears, and the replica then finds out and copies its shard again.
+
+Three later fixes were read, and no wrong answer was found: a forged tail that gives way within its term, `TermAudit`, and the handovers that a client keeps.
+`Follower.isForged` does not ask that the entry at that place differs, which matters only if the leader lies. `TermAudit` counts members by the
+node's own directory, so past members that linger in an old term might make it drop a true replica, which then counts as an empty disk. Neither was scripted.
+
 ### Tests that the code's authors had changed
 
 | Test | Verdict |
