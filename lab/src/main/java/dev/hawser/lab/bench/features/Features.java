@@ -90,6 +90,7 @@ final class Features {
         for (Written tenant : List.of(few, wide)) {
             export(tenant, scratch.resolve(tenant.tenant()));
         }
+        new Onboarding(admin.client(), http, command, timings, scratch).timeAll(many, Math.min(WIDE_SHARDS, shards));
         status();
     }
 

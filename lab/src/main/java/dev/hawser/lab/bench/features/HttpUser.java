@@ -96,7 +96,7 @@ record HttpUser(SSLSocketFactory sockets, String address, String key) implements
         return body(to(path));
     }
 
-    private byte[] send(String method, String path, String json) throws IOException {
+    byte[] send(String method, String path, String json) throws IOException {
         HttpsURLConnection request = to(path);
         request.setRequestMethod(method);
         request.setDoOutput(true);

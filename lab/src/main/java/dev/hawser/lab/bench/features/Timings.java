@@ -46,9 +46,22 @@ final class Timings {
         this.progress = progress;
     }
 
+    boolean wants(Row row) {
+        return row.feature.contains(only) || row.size.contains(only);
+    }
+
     void time(Row row, String via, Use use) throws IOException, InterruptedException {
+        time(row, via, use, MOST_RUNS);
+    }
+
+    /** For a use that would do less the second time. */
+    void timeOnce(Row row, String via, Use use) throws IOException, InterruptedException {
+        time(row, via, use, 1);
+    }
+
+    private void time(Row row, String via, Use use, int mostRuns) throws IOException, InterruptedException {
         String what = row.feature + " (" + row.size + ") through " + via;
-        if (!row.feature.contains(only) && !row.size.contains(only)) {
+        if (!wants(row)) {
             return;
         }
         progress.accept(what);
@@ -62,7 +75,7 @@ final class Timings {
             if (!answer.isRight()) {
                 throw CliException.failed("wrong answer: " + what);
             }
-        } while (total < each.toNanos() && nanos.size() < MOST_RUNS);
+        } while (total < each.toNanos() && nanos.size() < mostRuns);
         Collections.sort(nanos);
         all.add(new Timing(row, via, nanos.size(), nanos.get(nanos.size() / 2) / 1e6, nanos.getLast() / 1e6));
     }
