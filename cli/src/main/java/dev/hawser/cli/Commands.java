@@ -29,7 +29,6 @@ import dev.hawser.cli.cluster.ClusterRestartCommand;
 import dev.hawser.cli.cluster.ClusterStartCommand;
 import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
-import dev.hawser.cli.cluster.NodeTrainCommand;
 import dev.hawser.cli.events.AppendCommand;
 import dev.hawser.cli.events.ImportCommand;
 import dev.hawser.cli.events.ReadCommand;
@@ -79,7 +78,6 @@ public final class Commands {
         routes.add(new Route("cluster init", ClusterInitCommand.class));
         routes.add(new Route("cluster upgrade", ClusterUpgrade.class));
         routes.add(new Route("node run", NodeRunCommand.class));
-        routes.add(new Route("node train", NodeTrainCommand.class));
 
         // Events
         routes.add(new Route("append", AppendCommand.class));

@@ -31,19 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/**
- * Runs six nodes and the common commands in one process, so that the launcher can record the classes they load. Given the
- * launcher's path, it also puts them under load, so that the record says what a busy node compiles.
- */
+/** Runs six nodes and the common commands in one process, so that the launcher can record the classes they load. */
 public final class Rehearsal {
     private static final int LONG_APPENDS = 24;
     /** Two replica sets, so that a move has something to copy. */
     private static final int NODES = 6;
-
-    private static final int SHARDS_UNDER_LOAD = 16;
-    /** One core carries this many appends a second, and has half of its time left for the compiler. */
-    private static final int RATE = 300;
-    private static final Duration LOAD = Duration.ofSeconds(45);
 
     private Rehearsal() {}
 
@@ -52,8 +44,7 @@ public final class Rehearsal {
         List<Node> nodes = new ArrayList<>();
         try (NodeThreads threads = NodeThreads.shared(NODES)) {
             try {
-                int shards = args.length > 0 ? SHARDS_UNDER_LOAD : 2;
-                LocalCluster cluster = LocalCluster.create(dir, ClusterSpec.of(NODES, shards, Ports.freeBase(NODES))
+                LocalCluster cluster = LocalCluster.create(dir, ClusterSpec.of(NODES, 2, Ports.freeBase(NODES))
                         .withReplicas(NODES / 2).withSettings(Map.of("memory", "16MiB")));
                 for (LocalNode node : cluster.nodes()) {
                     nodes.add(Node.start(NodeConfig.load(node.config()), threads));
@@ -64,9 +55,6 @@ public final class Rehearsal {
                 rehearse(new InProcess(cluster.adminProfile()), dir.resolve("receipt").toString());
                 rehearseMoves(cluster);
                 rehearseHttps(cluster);
-                if (args.length > 0) {
-                    rehearseLoad(cluster, args[0]);
-                }
                 rehearseLongReads(cluster, dir.resolve("export").toString());
             } finally {
                 nodes.forEach(Node::close);
@@ -101,23 +89,6 @@ public final class Rehearsal {
                     http.send(to.apply(path).build(), BodyHandlers.discarding());
                 }
             }
-        }
-    }
-
-    /** The load has a process of its own, or the record would mix a client's kinds of handler with a node's. */
-    private static void rehearseLoad(LocalCluster cluster, String launcher) throws IOException, InterruptedException {
-        ProcessBuilder bench = new ProcessBuilder(launcher, "bench", "--profile", cluster.adminProfile().toString(),
-                "--tenants", "50", "--threads", "4", "--rate", "" + RATE, "--warmup", "0", "--seconds",
-                "" + LOAD.toSeconds()).inheritIO();
-        bench.environment().put("HAWSER_NO_CACHE", "1");
-        bench.environment().put("HAWSER_JAVA_OPTS", "-XX:+UseSerialGC -XX:TieredStopAtLevel=1");
-        Process load = bench.start();
-        try {
-            Thread.sleep(LOAD.dividedBy(2));
-            new InProcess(cluster.adminProfile()).run("", "shards", "move", "--count", "" + SHARDS_UNDER_LOAD / 2);
-            load.waitFor();
-        } finally {
-            load.destroy();
         }
     }
 
