@@ -69,3 +69,17 @@ for good, and no 0.1.0 node can be in the cluster to misread them.
 ordinary write of one slot, in place, before the log is touched. A torn write leaves the other slot and a folder that is still
 format 1. Rewriting each segment's label would take time in proportion to the data, and gain nothing. I first expected both
 slots to read 2 after a start and a stop; with nothing appended only one does, and one is enough.
+
+## Founding a cluster at level 2
+
+The second level raised a question that the first had not: a new cluster should not need `cluster upgrade`.
+
+| Option | Against |
+|---|---|
+| A genesis of a new format that names the level | The cluster's id is the genesis's hash. Verifiers of the release before could not read a new cluster's receipts. |
+| A field that old readers pass over | A node of the release before would join, stay at level 1, and diverge without knowing. |
+| **The founder signs the ordinary order that raises the level** | A few hundred ms at level 1 after the first election. |
+
+The founder holds every node's first key, so it can make the seals that the order needs. The directory's first members carry it as `first-order`,
+and nothing else had to learn a new rule. An old node that is given such a bundle stops at the rise, as after any rollback. One seed in eight of the simulator stays at
+level 1, and one in eight rises under load.
