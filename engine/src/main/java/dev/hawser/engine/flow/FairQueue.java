@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class FairQueue {
     /** Any tenant may have this much proposed, or an eighth of what all have. In a burst it may have both. */
     private static final long LEAST_TENANT_BYTES = 64 << 10;
+    /**
+     * A small node with no time to spare takes 100 to 200 ms to commit, whatever its tenants do. The usual window would then
+     * hold an ordinary tenant to 200 appends a second: journal/sixty-boxes.md.
+     */
+    private static final long LEAST_TENANT_BYTES_ON_SMALL_NODES = 384 << 10;
     private static final int SHARES = 8;
     private static final long STANDING_NANOS = 10_000_000;
     /** A tenant that has had the node to itself for this long delays nobody here, and is held back less. */
@@ -76,6 +81,7 @@ public final class FairQueue {
     }
 
     private final long windowBytes;
+    private final long leastTenantBytes;
     private final LongSupplier clock;
     private final BooleanSupplier storeHasRoom;
     private final Executor later;
@@ -98,6 +104,7 @@ public final class FairQueue {
     /** {@code later} runs a task once the caller has returned. */
     public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, Executor later) {
         windowBytes = Math.max(settings.queueBytes() / 3, LEAST_WINDOW_BYTES);
+        leastTenantBytes = settings.syncBeforeSend() ? LEAST_TENANT_BYTES_ON_SMALL_NODES : LEAST_TENANT_BYTES;
         this.clock = clock;
         this.storeHasRoom = storeHasRoom;
         this.later = later;
@@ -139,14 +146,14 @@ public final class FairQueue {
     /** A shard that has stalled may hold no more than is free, which leaves room for the others. */
     private boolean hasRoom(Lane lane) {
         return lane.proposedBytes < SHARD_BYTES
-                && (lane.proposedBytes < Math.max(LEAST_TENANT_BYTES, windowBytes - proposedBytes)
+                && (lane.proposedBytes < Math.max(leastTenantBytes, windowBytes - proposedBytes)
                         || clock.getAsLong() - lane.movedAt < STALLED_NANOS);
     }
 
     private boolean hasRoom(Account account) {
-        long share = proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : LEAST_TENANT_BYTES);
+        long share = proposedBytes / SHARES + (hasStandingBacklog(account) ? 0 : leastTenantBytes);
         return account.proposedBytes < windowBytes / 3
-                && (account.proposedBytes < Math.max(LEAST_TENANT_BYTES + account.window, share)
+                && (account.proposedBytes < Math.max(leastTenantBytes + account.window, share)
                         || clock.getAsLong() - sharedUntil >= 0);
     }
 
@@ -304,7 +311,7 @@ public final class FairQueue {
         if (commitTime.beginsAge(clock.getAsLong())) {
             // Or else the queue that a flood keeps up would become the norm, and then the base of a longer one. Even
             // its least window keeps one up, if its neighbours leave little.
-            accounts.values().forEach(each -> each.window = hasStandingBacklog(each) ? -LEAST_TENANT_BYTES / 2 : 0);
+            accounts.values().forEach(each -> each.window = hasStandingBacklog(each) ? -leastTenantBytes / 2 : 0);
         }
     }
 

@@ -87,9 +87,13 @@ class AdmissionTest {
     private long now;
     private int shards = lanes.size();
     private int capacity = CAPACITY;
-    private final FairQueue queue = new FairQueue(Settings.of(1, 600, 600_000, 4L << 30, 8), () -> now, () -> true,
-            later::add);
-    private final Admission admission = new Admission(queue, 0);
+    private long commitNanos = 3 * MILLI;
+    private FairQueue queue = queueWith(8);
+    private Admission admission = new Admission(queue, 0);
+
+    private FairQueue queueWith(int cores) {
+        return new FairQueue(Settings.of(1, 600, 600_000, 4L << 30, cores), () -> now, () -> true, later::add);
+    }
 
     private void offer(Load load, int count) {
         for (int i = 0; i < count; i++) {
@@ -106,7 +110,7 @@ class AdmissionTest {
     private void run(int millis, Runnable eachMilli) {
         for (int i = 0; i < millis; i++) {
             now += MILLI;
-            for (int n = 0; n < capacity && !pipe.isEmpty() && now - pipe.peek().proposedAt >= 3 * MILLI; n++) {
+            for (int n = 0; n < capacity && !pipe.isEmpty() && now - pipe.peek().proposedAt >= commitNanos; n++) {
                 Append append = pipe.remove();
                 queue.committed(append.tenant, append.lane, BYTES, now - append.proposedAt);
                 append.reservation.close();
@@ -128,6 +132,19 @@ class AdmissionTest {
 
     private static void assertAllServed(Load load) {
         assertEquals(List.of(0, 0, load.offered), List.of(load.refused, load.toldToRetry, load.committed.size()));
+    }
+
+    @Test
+    void anOrdinaryTenantDoesNotQueueWhileASmallNodeCommitsSlowly() {
+        queue = queueWith(1);
+        admission = new Admission(queue, 0);
+        Runnable load = () -> offer(now % (20 * MILLI) == 0 ? one : neighbour, now % (10 * MILLI) == 0 ? 1 : 0);
+        run(2000, load);
+        commitNanos = 200 * MILLI;
+        run(8000, load);
+        run(201, () -> {});
+        assertAllServed(one);
+        assertEquals(commitNanos, one.longestWait);
     }
 
     /** At four fifths of capacity: a stall, and then three seconds with two fifths of the CPU stolen. */
