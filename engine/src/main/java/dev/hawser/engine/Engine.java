@@ -59,10 +59,6 @@ import org.jspecify.annotations.Nullable;
 public final class Engine {
     private static final long SECOND_NANOS = 1_000_000_000;
 
-    static {
-        RareCases.initialise();
-    }
-
     private final long boot;
     private final Loop loop;
     private final FailureDetector failureDetector;

@@ -6,6 +6,7 @@ import dev.hawser.cli.support.Json;
 import dev.hawser.node.Supervisor;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeRemovedException;
+import dev.hawser.node.runtime.EagerClasses;
 import dev.hawser.node.runtime.NodeThreads;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ public final class NodeRunCommand extends HawserCommand {
         for (NodeConfig config : configs) {
             pidFiles.add(PidFile.claim(config.pidFile(), config.node()));
         }
+        EagerClasses.initialise();
         NodeThreads threads = configs.size() == 1
                 ? NodeThreads.forOneNode(configs.getFirst().networkThreads())
                 : NodeThreads.shared(configs.size());

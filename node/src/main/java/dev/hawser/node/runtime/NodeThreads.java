@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 /** The threads that serve one node, or all the nodes of a process. Each starts when it is first needed. */
 public final class NodeThreads implements AutoCloseable {
     private static final int IDLE_SECONDS = 10;
+    /** With so many, the compiler finds a core that the node does not need. */
+    private static final int ROOMY_CORES = 8;
     /** They mostly wait: a read of S3 takes 100 to 200 ms. */
     private static final int ARCHIVE_READERS = 16;
     private static final int ARCHIVE_READS_EACH = 1024;
@@ -60,7 +62,7 @@ public final class NodeThreads implements AutoCloseable {
     /** For a node that has the process to itself. */
     public static NodeThreads forOneNode(int networkThreads) {
         int cores = Runtime.getRuntime().availableProcessors();
-        if (cores == 1) {
+        if (cores < ROOMY_CORES) {
             CompilerPriority.lower();
         }
         return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1);
