@@ -31,7 +31,8 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         long budget = Math.max(bytes, MIB);
         // An event takes about 170 bytes of a memtable, and there are three: filling, being written, and spare.
         int memtableEvents = share(budget, 1024, KIB, 128 * KIB);
-        return new StoreSettings(budget / 2, share(budget, 128, 32 * KIB, MIB), share(budget, 32, 128 * KIB, 4 * MIB),
+        return new StoreSettings(budget / 2, share(budget, 128, 32 * KIB, 2 * MIB),
+                share(budget, 32, 128 * KIB, 4 * MIB),
                 share(budget, 1, 16 * MIB, 128 * MIB), memtableEvents, 8, Math.max(3072L * memtableEvents, 16 * MIB),
                 share(budget, 4, 4 * MIB, 32 * MIB), share(budget, 64, 64 * KIB, 8 * MIB), 600, Run.MAX_ENTRIES);
     }

@@ -9,7 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 
-/** The few calls on files that the JDK lacks. The numbers are those of Linux on x86-64 and AArch64. */
+/** The few calls that the JDK lacks. The numbers are those of Linux on x86-64 and AArch64. */
 @SuppressWarnings("restricted")
 final class Libc {
     static final int ADVICE_RANDOM = 1;
@@ -24,6 +24,9 @@ final class Libc {
     private static final long IO_SETUP = IS_ARM ? 0 : 206;
     private static final long IO_SUBMIT = IS_ARM ? 2 : 209;
     private static final long IO_GETEVENTS = IS_ARM ? 4 : 208;
+    private static final int READ_WRITE = 3;
+    private static final int PRIVATE_ANONYMOUS = 0x22;
+    private static final int ADVICE_HUGE_PAGES = 14;
     private static final ValueLayout INT = ValueLayout.JAVA_INT;
     private static final ValueLayout LONG = ValueLayout.JAVA_LONG;
     private static final MethodHandle OPEN = find("open", FunctionDescriptor.of(INT, ValueLayout.ADDRESS, INT),
@@ -35,6 +38,12 @@ final class Libc {
 
     private static final MethodHandle SYSCALL = find("syscall",
             FunctionDescriptor.of(LONG, LONG, LONG, LONG, LONG, LONG, LONG), Linker.Option.firstVariadicArg(1));
+
+    private static final MethodHandle MAP = find("mmap",
+            FunctionDescriptor.of(ValueLayout.ADDRESS, LONG, LONG, INT, INT, INT, LONG));
+    private static final MethodHandle UNMAP = find("munmap", FunctionDescriptor.of(INT, ValueLayout.ADDRESS, LONG));
+    private static final MethodHandle ADVISE_MEMORY = find("madvise",
+            FunctionDescriptor.of(INT, ValueLayout.ADDRESS, LONG, INT));
 
     private Libc() {}
 
@@ -113,6 +122,29 @@ final class Libc {
             return (long) SYSCALL.invokeExact(number, first, second, third, fourth, 0L);
         } catch (Throwable e) {
             throw new LinkageError("syscall", e);
+        }
+    }
+
+    /** Zeroed memory, in huge pages if the system gives them, that goes when it is no longer reachable. */
+    static MemorySegment allocateHuge(long bytes) {
+        MemorySegment memory;
+        try {
+            memory = (MemorySegment) MAP.invokeExact(0L, bytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+            int _ = (int) ADVISE_MEMORY.invokeExact(memory, bytes, ADVICE_HUGE_PAGES);
+        } catch (Throwable e) {
+            throw new LinkageError("mmap", e);
+        }
+        if (memory.address() == -1) {
+            throw new OutOfMemoryError("cannot map " + bytes + " bytes");
+        }
+        return memory.reinterpret(bytes, Arena.ofAuto(), mapped -> unmap(mapped, bytes));
+    }
+
+    private static void unmap(MemorySegment memory, long bytes) {
+        try {
+            int _ = (int) UNMAP.invokeExact(memory, bytes);
+        } catch (Throwable e) {
+            throw new LinkageError("munmap", e);
         }
     }
 
