@@ -65,7 +65,8 @@ final class Router implements NodeChannel.Observer {
         }
         if (channel == null) {
             nowhereToGo(call);
-        } else if (call.isAppend() && call.attempts == 0 && !channel.appends.admits(ioThread.now())) {
+        } else if (call.isAppend() && call.attempts == 0 && call.setback == null
+                && !channel.appends.admits(ioThread.now())) {
             ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
                     channel + " is offered more appends than it can serve; slow down and retry"));
         } else if (channel.congested()) {
@@ -301,6 +302,9 @@ final class Router implements NodeChannel.Observer {
             retries.found(call);
             retries.pause(call);
             return;
+        }
+        if (call.isAppend() && failure.code() == ErrorCode.OVERLOADED && call.attempts == 1) {
+            channel.appends.refusedByNode(call.place, call.sentAt, ioThread.now());
         }
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, UNAVAILABLE, BEHIND -> true;
