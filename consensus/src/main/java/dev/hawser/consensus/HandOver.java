@@ -53,7 +53,9 @@ public final class HandOver {
 
     /** Call at each tick while it waits for the successor. */
     void tick(int successor) {
-        if (host.now() - triedAt <= host.timing().retry()) {
+        // A leader that is behind learns late of its own commits, and by giving up would keep the load that holds it back.
+        boolean behind = !urgent && !host.peers().keepsUp(host.self()) && host.peers().keepsUp(successor);
+        if (host.now() - triedAt <= (behind ? 2 * host.timing().failure() : host.timing().retry())) {
             return;
         }
         if (urgent) {

@@ -120,10 +120,13 @@ public final class Balancer {
         List<Integer> members = order.usual(shard.replica);
         boolean movingOut = !members.contains(loop.self());
         if (movingOut || isUnfit(shard, own)) {
-            return order.byHealth(members).stream()
+            List<Integer> heirs = order.byHealth(members).stream()
                     .filter(node -> (movingOut || view.health(node).outranks(own)) && handOver.isOpenTo(node, true))
-                    .findFirst().map(node -> new Transfer(shard, node, movingOut ? Motive.MOVING_OUT : Motive.UNFIT))
-                    .orElse(null);
+                    .toList();
+            return heirs.isEmpty()
+                    ? null
+                    : new Transfer(shard, order.isLimited(members) ? heirs.getFirst() : firstWithRoom(heirs, shard.id),
+                            movingOut ? Motive.MOVING_OUT : Motive.UNFIT);
         }
         if (!balancing) {
             return null;
@@ -134,6 +137,17 @@ public final class Balancer {
             return new Transfer(shard, home, Motive.HOMEWARD);
         }
         return own == NodeHealth.BUSY && !order.isLimited(members) ? relief(shard, handOver, members) : null;
+    }
+
+    /** The first heir, unless the shard would leave it busy and one that is as fit has clearly more room. */
+    private int firstWithRoom(List<Integer> heirs, int shard) {
+        int first = heirs.getFirst();
+        if (rooms.of(first) - rooms.cost(shard) >= SelfCheck.TIGHT_ROOM) {
+            return first;
+        }
+        return heirs.stream()
+                .filter(node -> takesLoad(node) && rooms.of(node) > rooms.of(first) + SelfCheck.BUSY_MARGIN)
+                .max(Comparator.comparingDouble(rooms::of)).orElse(first);
     }
 
     private boolean isUnfit(HostedShard shard, NodeHealth own) {

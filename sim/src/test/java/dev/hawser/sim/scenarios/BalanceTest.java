@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -102,6 +103,26 @@ class BalanceTest {
             boxes.idle.put(s.a, 0.6);
             boxes.load(30);
             assertEquals(atHome, s.nodes.stream().map(boxes::led).toList());
+        });
+    }
+
+    @Test
+    void aNodeThatOnlyFollowsGivesNothingToABusyOneWhileOthersHaveRoom() {
+        play(boxes -> {
+            Stage s = boxes.s;
+            s.nodes.subList(1, 4).forEach(node -> boxes.idle.put(node, 0.1 + COST * boxes.led(node)));
+            boxes.idle.put(s.e, 0.9);
+            boxes.load(20);
+            List<Long> before = s.nodes.stream().map(boxes::led).toList();
+            assertTrue(before.getFirst() > 1);
+            for (int i = 0; i < 15; i++) {
+                s.a.boot().pause(true);
+                s.run(50 * MILLI);
+                s.a.boot().pause(false);
+                s.run(40 * MILLI);
+            }
+            assertEquals(0, boxes.led(s.a));
+            IntStream.range(1, 4).forEach(i -> assertTrue(boxes.led(s.nodes.get(i)) <= before.get(i)));
         });
     }
 
