@@ -20,6 +20,7 @@
     <module>directory</module>
     <module>engine</module>
     <module>proof</module>
+    <module>restore</module>
     <module>transport</module>
     <module>client</module>
     <module>admin</module>

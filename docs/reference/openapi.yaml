@@ -91,6 +91,7 @@ paths:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/stream'
         - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/accept_loss'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -109,6 +110,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/accept_loss'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -126,6 +128,7 @@ paths:
       summary: Every tenant's feed. Takes a credential for all tenants.
       parameters:
         - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/accept_loss'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -324,6 +327,7 @@ components:
     direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
     token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}
     cursor: {name: cursor, in: query, description: Without one the feed starts at its first event., schema: {type: string}}
+    accept_loss: {name: accept_loss, in: query, description: 'If a restore lost the cursor, go on from the cut.', schema: {type: boolean, default: false}}
     lastEventId: {name: Last-Event-ID, in: header, description: 'For server-sent events, replaces cursor.', schema: {type: string}}
   responses:
     Problem:

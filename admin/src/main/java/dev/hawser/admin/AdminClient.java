@@ -52,6 +52,7 @@ public final class AdminClient {
     public static final String GRANTS = "grants";
     public static final String READMIT = "readmit";
     public static final String CONSENT = "level-consent";
+    public static final String ARCHIVE_FLUSH = "archive-flush";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
@@ -208,6 +209,13 @@ public final class AdminClient {
     public CompletableFuture<Outcome> outcome(int node, Id128 order) {
         return client.withTimeout(PATIENCE).callAsync(node, OUTCOME, order.write(new WireWriter()).toBytes())
                 .thenApply(bytes -> WireReader.leading(bytes, Outcome::read));
+    }
+
+    /** Asks a leader to archive what these shards had committed when it first heard the id. Gives those that it has. */
+    public CompletableFuture<List<Integer>> flushArchive(int node, Id128 flush, List<Integer> shards) {
+        return client.withTimeout(PATIENCE)
+                .callAsync(node, ARCHIVE_FLUSH, flush.write(new WireWriter()).list(shards, Shards::write).toBytes())
+                .thenApply(bytes -> WireReader.leading(bytes, in -> in.list(shards.size(), Shards::read)));
     }
 
     /** Writes to a node's log who is about to do what to it. */

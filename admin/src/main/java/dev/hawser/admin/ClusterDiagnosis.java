@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 /** Turns a cluster's status into findings. Like things share one finding, so the list stays short at any size. */
 final class ClusterDiagnosis {
     private static final int MOST_OF_A_KIND = 5;
+    /** Twice as long as a quiet shard waits. */
+    private static final long LATE_ARCHIVE_SECONDS = 7200;
 
     private final ClusterStatus status;
     private final Topology topology;
@@ -37,6 +39,7 @@ final class ClusterDiagnosis {
         nodes();
         links();
         alarms();
+        archive();
         placement();
         moves();
         copies();
@@ -113,6 +116,21 @@ final class ClusterDiagnosis {
                 "More alarms on %s.", "`hawser status --json` lists them.");
     }
 
+    private void archive() {
+        ArchiveSummary archive = ArchiveSummary.of(status);
+        Map<Integer, String> troubles = new TreeMap<>();
+        archive.nodes().forEach((node, report) -> troubles.put(node, report.trouble()));
+        troubles.values().removeIf(String::isEmpty);
+        if (!troubles.isEmpty()) {
+            add(Level.WARNING, "The archive fails at " + Names.nodes(troubles.keySet()) + ": "
+                    + troubles.values().iterator().next() + ".",
+                    "Mend the store. Until then disks may fill, and old events may not read.");
+        } else if (archive.location() != null && archive.lagSeconds() > LATE_ARCHIVE_SECONDS) {
+            add(Level.NOTE, "The archive lags by " + archive.lagSeconds() / 3600 + " hours.",
+                    "Unless it is new, see `hawser archive status --shards`.");
+        }
+    }
+
     private void placement() {
         ZoneRule zones = new ZoneRule(topology.active(), topology.replicas());
         int size = Math.min(topology.replicas(), topology.active().size());
@@ -122,7 +140,8 @@ final class ClusterDiagnosis {
             add(Level.WARNING, "Too few members, or too many in one zone: " + Names.shards(misplaced) + ".",
                     "Run `hawser shards rebalance`.");
         }
-        if (size < topology.replicas() && topology.nodes().size() > size) {
+        if (size < topology.replicas() && topology.placements().stream().flatMap(each -> each.generations().stream())
+                .anyMatch(earlier -> earlier.voters().size() > size)) {
             add(Level.WARNING, "Shards have " + Names.count(size, "member") + " instead of " + topology.replicas()
                     + ", for want of active nodes.", "Run `hawser node add`.");
         }

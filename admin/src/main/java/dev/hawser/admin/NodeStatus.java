@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param damaged whether some of its log is damaged, and not yet mended
  * @param fitness null if its release does not say
  * @param copiedPerSecond by how many entries a second the members that it copies to have lately come nearer, or 0
+ * @param archive null if its release does not say
  */
 public record NodeStatus(int node, long boot, long keyRank, long directoryVersion, long process, long cpuNanos,
         long electionsWon, boolean diskFull, List<Integer> unreachable,
         Map<String, Long> rejected, Map<Integer, Map<String, Long>> rejectedFrom, List<String> alarms,
         List<ReplicaStatus> replicas, NodeVersion version, boolean damaged, @Nullable NodeFitness fitness,
-        long copiedPerSecond) {
+        long copiedPerSecond, @Nullable NodeArchive archive) {
     private static final int MANY = 1 << 20;
 
     /** Leaves out of some counts by reason those that any healthy cluster has. */
@@ -50,7 +51,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         if (fitness != null) {
             fitness.write(out);
         }
-        return out.number(copiedPerSecond).toBytes();
+        return out.number(copiedPerSecond).optional(archive, NodeArchive::write).toBytes();
     }
 
     static NodeStatus read(WireReader in) {
@@ -58,7 +59,8 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
                 in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
-                in.hasMore() && in.bool() ? NodeFitness.read(in) : null, in.hasMore() ? in.number() : 0);
+                in.hasMore() && in.bool() ? NodeFitness.read(in) : null, in.hasMore() ? in.number() : 0,
+                in.hasMore() ? in.optional(NodeArchive::read) : null);
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

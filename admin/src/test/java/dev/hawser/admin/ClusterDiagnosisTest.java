@@ -66,7 +66,7 @@ class ClusterDiagnosisTest {
                     List.copyOf(down),
                     Map.of("malformed", 2L), Map.of(3, Map.of("malformed", 2L)), List.of(), replicas,
                     new NodeVersion("dev", 1, 1), damaged.contains(node.id()), new NodeFitness("preferred", "", 50, 0),
-                    copiedPerSecond);
+                    copiedPerSecond, null);
             reports.put(node.id(), WireReader.whole(report.encode(), NodeStatus::read));
         }
         reports.keySet().removeAll(down);

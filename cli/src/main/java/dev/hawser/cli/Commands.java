@@ -1,6 +1,11 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.admin.ArchiveFlush;
+import dev.hawser.cli.admin.ArchiveSet;
+import dev.hawser.cli.admin.ArchiveStatusCommand;
+import dev.hawser.cli.admin.ArchiveVerify;
 import dev.hawser.cli.admin.Audit;
+import dev.hawser.cli.admin.ClusterRestore;
 import dev.hawser.cli.admin.ClusterUpgrade;
 import dev.hawser.cli.admin.CredentialCreate;
 import dev.hawser.cli.admin.CredentialList;
@@ -56,13 +61,15 @@ public final class Commands {
     }
 
     static final Map<String, String> NOUNS = Map.of(
-            "cluster", "Run a cluster on this machine, prepare one for real machines, or finish an upgrade.",
+            "cluster",
+            "Run a cluster on this machine, prepare one for real machines, restore one, or finish an upgrade.",
             "node", "Run a node, or change the cluster's membership.",
             "stream", "Look at a tenant's streams.",
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
             "keys", "Rotate or revoke keys, or recover from their theft.",
             "trust", "Hand out what HTTPS callers and auditors need to trust the cluster.",
+            "archive", "Set, watch and check the archive, which holds old events and is the backup.",
             "shards", "Change where shards live.");
 
     private Commands() {}
@@ -77,6 +84,7 @@ public final class Commands {
         routes.add(new Route("cluster restart", ClusterRestartCommand.class));
         routes.add(new Route("cluster init", ClusterInitCommand.class));
         routes.add(new Route("cluster upgrade", ClusterUpgrade.class));
+        routes.add(new Route("cluster restore", ClusterRestore.class));
         routes.add(new Route("node run", NodeRunCommand.class));
 
         // Events
@@ -111,6 +119,11 @@ public final class Commands {
         routes.add(new Route("shards rebalance", ShardsRebalance.class));
         routes.add(new Route("audit", Audit.class));
 
+        // The archive
+        routes.add(new Route("archive set", ArchiveSet.class));
+        routes.add(new Route("archive flush", ArchiveFlush.class));
+        routes.add(new Route("archive status", ArchiveStatusCommand.class));
+        routes.add(new Route("archive verify", ArchiveVerify.class));
         // Proofs
         routes.add(new Route("receipt", ReceiptCommand.class));
         routes.add(new Route("export", ExportCommand.class));

@@ -46,19 +46,20 @@ class LayeringTest {
             Map.entry("directory", "wire api protocol peer"),
             Map.entry("engine", "wire api pools protocol peer consensus storage archive directory"),
             Map.entry("proof", "wire api protocol peer storage directory"),
+            Map.entry("restore", "wire api protocol peer storage archive directory"),
             Map.entry("transport", "wire api pools"),
             Map.entry("client", "files wire api protocol transport"),
             Map.entry("admin", "files wire api protocol peer directory proof transport client"),
             Map.entry("node",
-                    "files wire api pools protocol peer storage archive stores directory engine proof transport client admin"),
+                    "files wire api pools protocol peer storage archive stores directory engine proof restore transport client admin"),
             Map.entry("cli",
-                    "files wire api protocol peer storage archive stores directory engine proof transport client admin node"));
+                    "files wire api protocol peer storage archive stores directory engine proof restore transport client admin node"));
 
     /** The packages of a module from the lowest up, with "" for its top package. None may use a later one. */
     private static final Map<String, List<String>> LAYERS = Map.of(
             "storage", List.of("", "disk", "log", "index", "catalog", "recovery", "maintenance", "write", "impl"),
             "directory", List.of("topology", "records", "placement", "accounts", ""),
-            "engine", List.of("loop", "flow", "liveness", "replicas", "requests", "directory", ""));
+            "engine", List.of("loop", "flow", "liveness", "replicas", "requests", "directory", "archive", ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
             "dev.hawser.engine..", "dev.hawser.archive.."};

@@ -5,6 +5,8 @@ import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.engine.archive.ArchiveReport;
+import dev.hawser.engine.archive.Archiver;
 import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
@@ -74,6 +76,7 @@ public final class Engine {
     private final DirectoryReporter directoryReporter;
     private final Endorser endorser;
     private final Publisher publisher;
+    private final Archiver archiver;
     private final Inbound inbound;
     private final Vouching vouching;
     private final Reporter reporter;
@@ -113,8 +116,10 @@ public final class Engine {
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
         publisher = new Publisher(loop, shards, sync);
+        archiver = new Archiver(shards, proofs, publisher);
         endorser = new Endorser(loop, flusher, directoryWriter);
-        inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter);
+        inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
+                archiver);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter, copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
@@ -158,6 +163,7 @@ public final class Engine {
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
             publisher.eachSecond();
+            archiver.eachSecond();
             vouching.eachSecond();
             balancer.eachSecond();
             shards.host.succession.eachSecond();
@@ -235,6 +241,18 @@ public final class Engine {
      */
     public CompletableFuture<Position> freshCommit(int shard) {
         return atReplica(shard, HostedShard::freshCommit);
+    }
+
+    /**
+     * Completes once the archive has all that the shard had committed anywhere before this call. It fails with
+     * {@link RequestRefusedException} unless this node leads the shard until then.
+     */
+    public CompletableFuture<Void> archiveFlush(int shard) {
+        return atReplica(shard, archiver::flush);
+    }
+
+    public CompletableFuture<ArchiveReport> archiveReport() {
+        return onLoop(archiver::report);
     }
 
     private <T> CompletableFuture<T> atReplica(int shard, BiConsumer<HostedShard, CompletableFuture<T>> work) {

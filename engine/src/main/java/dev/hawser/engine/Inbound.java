@@ -1,5 +1,6 @@
 package dev.hawser.engine;
 
+import dev.hawser.engine.archive.Archiver;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.loop.Counters;
@@ -34,11 +35,13 @@ final class Inbound {
     private final Credits credits;
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
+    private final Archiver archiver;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
-            DirectoryWriter directoryWriter) {
+            DirectoryWriter directoryWriter, Archiver archiver) {
+        this.archiver = archiver;
         this.shards = shards;
         this.catchUp = catchUp;
         this.credits = credits;
@@ -125,6 +128,9 @@ final class Inbound {
 
     private @Nullable Rejection route(int from, Verified verified) {
         switch (verified.message()) {
+            case Message.ForArchive message -> {
+                return archiver.receive(from, message);
+            }
             case Message.ForShard message -> {
                 if (message instanceof Message.Ack ack && ack.echo() != 0) {
                     catchUp.onEcho(from, ack.echo());

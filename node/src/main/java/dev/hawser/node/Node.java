@@ -10,6 +10,8 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
+import dev.hawser.node.archive.ArchiveWatch;
+import dev.hawser.node.archive.Seeding;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.config.NodeFiles;
@@ -68,6 +70,7 @@ public final class Node implements NodeContext, AutoCloseable {
     private final Parts parts;
     private final ConnectionBuffers buffers;
     private final Wiring wiring;
+    private final ArchiveWatch archive;
     private final Operations operations;
     private final HawserClient client;
 
@@ -113,6 +116,8 @@ public final class Node implements NodeContext, AutoCloseable {
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
+            archive = new ArchiveWatch(wiring.engine, wiring.archive, config.data(), alarms::log,
+                    threads.archiveWork());
             operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);
             wiring.keyRotation.register(operations);
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
@@ -130,6 +135,7 @@ public final class Node implements NodeContext, AutoCloseable {
 
     private Store openStore(Parts node) throws IOException {
         NodeConfig config = node.config();
+        Seeding.plant(config, node.alarms()::log);
         Store store = LogStore.open(FileDisk.open(config.data(), node.latencies().syncs()::record), config.cluster(),
                 config.node(),
                 StoreSettings.forMemory(config.memoryBytes() / 2),
@@ -163,6 +169,9 @@ public final class Node implements NodeContext, AutoCloseable {
         Future<?> reviews = threads().heartbeats().scheduleWithFixedDelay(wiring.keyRotation::review, 0, REVIEW_MINUTES,
                 TimeUnit.MINUTES);
         onClose(() -> reviews.cancel(false));
+        Future<?> watches = threads().heartbeats().scheduleWithFixedDelay(archive::tick, ArchiveWatch.TICK_SECONDS,
+                ArchiveWatch.TICK_SECONDS, TimeUnit.SECONDS);
+        onClose(() -> watches.cancel(false));
     }
 
     private void admit(Sockets.Secured secured, ClientPort port) {
@@ -220,6 +229,11 @@ public final class Node implements NodeContext, AutoCloseable {
     @Override
     public ConnectionBuffers buffers() {
         return buffers;
+    }
+
+    @Override
+    public ArchiveWatch archive() {
+        return archive;
     }
 
     public Operations operations() {

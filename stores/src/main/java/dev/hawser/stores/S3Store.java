@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects under a prefix of an S3 bucket. It speaks to the endpoint that it is given and to no other host: every
@@ -98,7 +99,7 @@ public final class S3Store implements ObjectStore {
         Duration limit = SILENCE.plusSeconds(content.size() / LEAST_BYTES_PER_SECOND);
         try {
             client().putObject(
-                    put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*")
+                    put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5(content))
                             .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
                     RequestBody.fromContentProvider(() -> stream(content), content.size(), "application/octet-stream"));
         } catch (SdkException | UncheckedIOException e) {
@@ -106,6 +107,15 @@ public final class S3Store implements ObjectStore {
             if (!(e instanceof S3Exception refusal && refusal.statusCode() == 412)) {
                 throw failure("write " + name + " to", name, e);
             }
+        }
+    }
+
+    /** A bucket with Object Lock takes no upload without a checksum, and this is the one that every server knows. */
+    private static String md5(Content content) {
+        try {
+            return Md5Utils.md5AsBase64(content.open());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

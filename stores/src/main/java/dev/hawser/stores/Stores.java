@@ -42,6 +42,8 @@ public final class Stores {
         require(BUCKET_AND_PREFIX.matcher(trimmed).matches(),
                 "an S3 archive is s3://BUCKET/PREFIX, where the bucket has"
                         + " 3 to 63 lower-case letters, digits, dots and hyphens, and no part of the prefix is empty");
+        require(!trimmed.matches("s3://[^/]*--x-s3(/.*)?"),
+                "a directory bucket does not list in order, and has one zone; use a general purpose bucket");
         if (endpoint == null) {
             throw new IllegalArgumentException("an S3 archive needs --archive-endpoint, such as"
                     + " https://s3.eu-west-1.amazonaws.com");

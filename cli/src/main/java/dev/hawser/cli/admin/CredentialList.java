@@ -12,7 +12,12 @@ import picocli.CommandLine.Parameters;
 /** {@code credential list}. */
 @Command(description = "List the credentials, one to a line. Their keys are not stored.")
 public final class CredentialList extends AdminCommand {
-    record Listed(String id, String access, boolean allTenants, List<String> tenants, String label) {}
+    record Listed(String id, String access, boolean allTenants, List<String> tenants, String label) {
+        String line() {
+            return "%s  %-11s  %s%s".formatted(id, access, allTenants ? "(all tenants)" : String.join(", ", tenants),
+                    label.isEmpty() ? "" : "  # " + label);
+        }
+    }
 
     @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Only those that reach this tenant.")
     private @Nullable String tenant;
@@ -24,14 +29,15 @@ public final class CredentialList extends AdminCommand {
     @Override
     protected void run(Admin admin) {
         for (Credential each : list(admin, AdminClient::credentials)) {
-            List<String> tenants = each.tenants().stream().sorted().toList();
-            boolean all = tenants.isEmpty() && !each.access().isRole();
-            if (tenant == null || all || tenants.contains(tenant)) {
-                printRow(new Listed(each.name(), name(each.access()), all, tenants, each.label()),
-                        "%s  %-11s  %s%s".formatted(each.name(), name(each.access()),
-                                all ? "(all tenants)" : String.join(", ", tenants),
-                                each.label().isEmpty() ? "" : "  # " + each.label()));
+            Listed listed = listed(each);
+            if (tenant == null || listed.allTenants || listed.tenants.contains(tenant)) {
+                printRow(listed, listed.line());
             }
         }
+    }
+
+    static Listed listed(Credential each) {
+        return new Listed(each.name(), name(each.access()), each.tenants().isEmpty() && !each.access().isRole(),
+                each.tenants().stream().sorted().toList(), each.label());
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ArchiveSummary;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.CopyProgress;
 import dev.hawser.admin.Finding;
@@ -7,6 +8,7 @@ import dev.hawser.admin.NodeFitness;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.api.KeyRank;
+import dev.hawser.cli.archive.ArchiveLine;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Placement;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
         int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level,
-        Copying copying) {
+        Copying copying, ArchiveLine archive) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
@@ -57,7 +59,8 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                         .map(node -> row(status, node, replicas[node.id()], leads[node.id()])).toList(),
                 row(status.shard(Shards.DIRECTORY)), status.shards().stream().map(StatusReport::row).toList(),
                 status.level(),
-                new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null));
+                new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null),
+                ArchiveLine.of(ArchiveSummary.of(status)));
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {

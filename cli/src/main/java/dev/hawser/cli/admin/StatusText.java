@@ -4,6 +4,7 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.cli.admin.StatusReport.NodeRow;
 import dev.hawser.cli.admin.StatusReport.ShardRow;
+import dev.hawser.cli.support.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The status for people. It fits one screen at any size: a large cluster shows only the nodes in trouble. */
@@ -27,6 +27,7 @@ final class StatusText {
                 + members.stream().filter(node -> node.error() == null).count() + " of " + members.size()
                 + " nodes answer, " + report.shards().stream().filter(ShardRow::serving).count() + " of "
                 + report.shards().size() + " shards take writes, " + Names.count(report.tenants(), "tenant") + ".");
+        lines.add(report.archive().text());
         for (StatusReport.Advice finding : report.findings()) {
             lines.add("");
             lines.add("%-8s %s".formatted(finding.level().toUpperCase(Locale.ROOT), finding.what()));
@@ -54,7 +55,7 @@ final class StatusText {
                     + "--nodes lists every node.");
         }
         if (allShards) {
-            lines.addAll(table("SHARD LEADER TERM COMMIT MEMBERS",
+            lines.addAll(Table.of("SHARD LEADER TERM COMMIT MEMBERS",
                     Stream.concat(Stream.of(report.directory()), report.shards().stream())
                             .map(shard -> List.<Object>of(shard.id() < 0 ? "directory" : shard.id(),
                                     Objects.toString(shard.leader(), "-"), shard.term(), shard.commit(),
@@ -80,7 +81,7 @@ final class StatusText {
     }
 
     private static List<String> nodeTable(List<NodeRow> nodes) {
-        return table(
+        return Table.of(
                 "NODE ZONE STATE ADDRESS KEY SHARDS LEADS HEALTH ROOM VERSION"
                         + (rejections(nodes).isEmpty() ? "" : " REJECTED"),
                 nodes.stream().map(node -> List.<Object>of(node.id(), node.zone(), node.state(), node.address(),
@@ -99,15 +100,4 @@ final class StatusText {
                 .collect(Collectors.joining(", "));
     }
 
-    /** A blank line, the heading and the rows, in columns as wide as their content. */
-    private static List<String> table(String heading, List<List<Object>> rows) {
-        List<List<Object>> all = Stream
-                .concat(Stream.of(List.<Object>copyOf(List.of(heading.split(" ")))), rows.stream())
-                .toList();
-        String format = IntStream.range(0, all.getFirst().size())
-                .map(column -> all.stream().mapToInt(row -> row.get(column).toString().length()).max().orElse(1))
-                .mapToObj(width -> "%-" + width + "s").collect(Collectors.joining("  "));
-        return Stream.concat(Stream.of(""), all.stream().map(row -> format.formatted(row.toArray()).stripTrailing()))
-                .toList();
-    }
 }

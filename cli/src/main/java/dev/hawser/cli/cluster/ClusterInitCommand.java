@@ -9,6 +9,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.node.config.ClusterFounder;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
         "  host,zone,nodes,port", "  10.0.1.7,eu-a,2,7400",
         "Each node takes three ports in a row, from the machine's port on: peer, client and HTTPS."})
 public final class ClusterInitCommand extends HawserCommand {
-    record Placed(int id, String host, String zone, String peer, String client, String http, String bundle) {}
+    public record Placed(int id, String host, String zone, String peer, String client, String http, String bundle) {}
 
     record Result(String cluster, int shards, String profile, List<Placed> nodes) {}
 
@@ -55,30 +56,41 @@ public final class ClusterInitCommand extends HawserCommand {
         int shardCount = requireRange("--shards", Objects.requireNonNullElse(shards,
                 Math.clamp(Integer.highestOneBit(nodes.size() * 12), 64, Genesis.MAX_SHARDS)), 1, Genesis.MAX_SHARDS);
         terminal().progress("generating keys for " + nodes.size() + " nodes");
-        Genesis genesis = FoundingOptions.inEmptyFolder(out, () -> ClusterFounder.found(out, nodes, shardCount,
-                founding.replicas, founding.setsPerNode, this::settingsOf)).genesis();
+        ArchiveLocation archive = founding.archive();
+        Genesis genesis = FoundingOptions.inEmptyFolder(out, () -> {
+            Genesis founded = ClusterFounder
+                    .found(out, nodes, shardCount, founding.replicas, founding.setsPerNode, this::settingsOf, archive)
+                    .genesis();
+            founding.prepareArchive(out, founded);
+            return founded;
+        });
         warnOfZones(genesis);
 
-        List<Placed> placed = nodes.stream().map(node -> new Placed(node.id(),
-                Addresses.parse(node.peer()).getHostString(), node.zone(), node.peer(), node.client(),
-                "https://" + node.http(), ClusterFounder.bundleFolder(out, node.id()).toString())).toList();
+        List<Placed> placed = placed(nodes, out);
         Path profile = ClusterFounder.adminProfile(out);
-        print(new Result(genesis.cluster().toString(), shardCount, profile.toString(), placed), placed.stream()
-                .map(node -> node.bundle() + " -> " + node.peer() + " (" + Terminal.printable(node.zone()) + ")\n")
-                .collect(Collectors.joining())
-                + "Move each bundle to its machine, keeping no copy, and start it with:\n"
-                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\nBack up "
+        print(new Result(genesis.cluster().toString(), shardCount, profile.toString(), placed), instructions(placed)
+                + (archive == null ? "" : founding.stores.reminder(archive)) + "Back up "
                 + AuthorityFile.beside(profile)
                 + " and lock it away: whoever has it owns the cluster. " + profile + " reads every tenant.");
     }
 
+    public static List<Placed> placed(List<NodeSpec> nodes, Path out) {
+        return nodes.stream().map(node -> new Placed(node.id(), Addresses.parse(node.peer()).getHostString(),
+                node.zone(), node.peer(), node.client(), "https://" + node.http(),
+                ClusterFounder.bundleFolder(out, node.id()).toString())).toList();
+    }
+
+    public static String instructions(List<Placed> placed) {
+        return placed.stream()
+                .map(node -> node.bundle() + " -> " + node.peer() + " (" + Terminal.printable(node.zone()) + ")\n")
+                .collect(Collectors.joining())
+                + "Move each bundle to its machine, keeping no copy, and start it with:\n"
+                + "  hawser node run --config node-N/" + NodeConfig.FILE_NAME + "\n";
+    }
+
     private Map<String, String> settingsOf(NodeSpec node) {
         Map<String, String> lines = new HashMap<>(founding.settings);
-        if (listen != null) {
-            NodeSpec own = Ports.node(node.id(), node.zone(), Inventory.bracketed(listen),
-                    Addresses.parse(node.peer()).getPort());
-            lines.putAll(Map.of("listen-peer", own.peer(), "listen-client", own.client(), "listen-http", own.http()));
-        }
+        lines.putAll(Inventory.listening(node, listen));
         return lines;
     }
 

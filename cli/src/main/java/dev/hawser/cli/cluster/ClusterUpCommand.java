@@ -2,6 +2,7 @@ package dev.hawser.cli.cluster;
 
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.node.Node;
 import dev.hawser.transport.Addresses;
@@ -69,7 +70,7 @@ public final class ClusterUpCommand extends HawserCommand {
         print(result, String.format(Locale.ROOT, """
                 %d nodes and %d shards are up (%.1f s). Node %d serves %s. To use them:
                   export HAWSER_PROFILE=%s""", up.size(), shardCount, (System.nanoTime() - start) / 1e9,
-                up.getFirst(), cluster.node(up.getFirst()).http(), shellWord(cluster.adminProfile())));
+                up.getFirst(), cluster.node(up.getFirst()).http(), Terminal.shellWord(cluster.adminProfile())));
     }
 
     private LocalCluster create() throws IOException {
@@ -78,23 +79,15 @@ public final class ClusterUpCommand extends HawserCommand {
                 Genesis.MAX_SHARDS);
         founding.check();
         NodeJvm.onThisMachine(count, packing()).settings().forEach(founding.settings::putIfAbsent);
-        ClusterSpec spec = new ClusterSpec(count, shardCount, choosePorts(count),
+        ClusterSpec spec = new ClusterSpec(count, shardCount, Ports.chooseBase(basePort, count),
                 requireRange("--zones", zones, 1, 10_000), founding.replicas, founding.setsPerNode, packing(),
                 founding.settings, UnaryOperator.identity());
         terminal().progress("generating keys");
-        return FoundingOptions.inEmptyFolder(dir, () -> LocalCluster.create(dir, spec));
-    }
-
-    private int choosePorts(int count) {
-        if (basePort == null) {
-            return Ports.firstBusy(Ports.USUAL_BASE, count).isEmpty() ? Ports.USUAL_BASE : Ports.freeBase(count);
-        }
-        int base = requireRange("--base-port", basePort, 1, Ports.LAST + 1 - count * Ports.PER_NODE);
-        Ports.firstBusy(base, count).ifPresent(port -> {
-            throw CliException.failed("port " + port + " is in use, and the cluster needs " + base + " to "
-                    + (base + count * Ports.PER_NODE - 1) + "; choose another --base-port");
+        return FoundingOptions.inEmptyFolder(dir, () -> {
+            LocalCluster cluster = LocalCluster.create(dir, spec, founding.archive());
+            founding.prepareArchive(dir, cluster.genesis());
+            return cluster;
         });
-        return base;
     }
 
     private LocalCluster reopen() throws IOException {
@@ -107,6 +100,10 @@ public final class ClusterUpCommand extends HawserCommand {
         requireSame("--base-port", basePort, Addresses.parse(cluster.nodes().getFirst().peer()).getPort());
         if (!founding.settings.isEmpty()) {
             terminal().note("hawser: --set applies only to a new cluster; to change this one, edit each node.conf");
+        }
+        if (founding.archive() != null) {
+            terminal().note("hawser: --archive applies only to a new cluster; this one keeps what it has, which"
+                    + " `hawser archive set` changes");
         }
         if (nodesPerProcess != null) {
             cluster.folder.setNodesPerProcess(packing());
@@ -125,8 +122,4 @@ public final class ClusterUpCommand extends HawserCommand {
         return requireRange("--nodes-per-process", Objects.requireNonNullElse(nodesPerProcess, 1), 1, 1000);
     }
 
-    private static String shellWord(Path path) {
-        String text = path.toString();
-        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
-    }
 }

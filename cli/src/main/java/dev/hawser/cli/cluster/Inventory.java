@@ -7,6 +7,7 @@ import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.CsvFile;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A CSV file with one row for each machine: {@code host}, {@code zone}, and optionally {@code nodes} and {@code port}. */
 final class Inventory {
@@ -60,7 +62,16 @@ final class Inventory {
         }
     }
 
-    static String bracketed(String host) {
+    /** The lines that make a node listen on another host than the one that others dial, if one is given. */
+    static Map<String, String> listening(NodeSpec node, @Nullable String host) {
+        if (host == null) {
+            return Map.of();
+        }
+        NodeSpec own = Ports.node(node.id(), node.zone(), bracketed(host), Addresses.parse(node.peer()).getPort());
+        return Map.of("listen-peer", own.peer(), "listen-client", own.client(), "listen-http", own.http());
+    }
+
+    private static String bracketed(String host) {
         return host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
     }
 

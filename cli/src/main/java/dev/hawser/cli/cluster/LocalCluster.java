@@ -60,6 +60,11 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(new ClusterFolder(dir, spec.nodesPerProcess()));
     }
 
+    /** For a folder of bundles that were written otherwise. */
+    static LocalCluster adopt(Path dir, int nodesPerProcess) throws IOException {
+        return new LocalCluster(new ClusterFolder(dir, nodesPerProcess));
+    }
+
     public static LocalCluster open(Path dir) throws IOException {
         return new LocalCluster(ClusterFolder.open(dir));
     }

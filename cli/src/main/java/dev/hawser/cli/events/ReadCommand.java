@@ -51,6 +51,9 @@ public final class ReadCommand extends HawserCommand {
     @Nullable
     String position;
 
+    @Option(names = "--accept-loss", description = "If a restore lost the cursor's or position's place, go on from the cut.")
+    boolean acceptLoss;
+
     @Option(names = "--backward", description = "Newest first.")
     boolean backward;
 
@@ -84,6 +87,9 @@ public final class ReadCommand extends HawserCommand {
             throw CliException.usage("name a TENANT, or pass --all-tenants");
         }
         boolean resumes = cursor != null || position != null;
+        if (acceptLoss && !resumes) {
+            throw CliException.usage("--accept-loss goes with --cursor or --position");
+        }
         boolean asFeed = stream == null || follow || resumes;
         if (asFeed && backward) {
             throw CliException.usage("--backward takes a stream, and none of --follow, --cursor and --position");
@@ -117,8 +123,14 @@ public final class ReadCommand extends HawserCommand {
                 start = feeds.cursorAtAppend(nearest.getFirst());
             }
         }
-        FeedPrinter feed = new FeedPrinter(terminal(), feeds, new FeedScope(allTenants ? null : tenant, stream),
-                printer, limit, saver);
+        FeedScope scope = new FeedScope(allTenants ? null : tenant, stream);
+        if (acceptLoss && start != null) {
+            start = feeds.acceptLoss(scope, start);
+            if (saver != null && !start.equals(saver.cursor())) {
+                saver.delivered(start);
+            }
+        }
+        FeedPrinter feed = new FeedPrinter(terminal(), feeds, scope, printer, limit, saver);
         if (follow) {
             feed.follow(start, from());
         } else {

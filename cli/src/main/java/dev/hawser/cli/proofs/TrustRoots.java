@@ -21,7 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Makes a trust root of whatever a user has: {@code trust.root}, a profile, {@code ca.pem}, the genesis or the id. */
-final class TrustRoots {
+public final class TrustRoots {
     private static final String FORMS = "give the cluster's trust.root, a profile, its ca.pem, its genesis file or its id";
     private static final Pattern FIRST_AUTHORITY = Pattern.compile("CN=Hawser authority 0,OU=([0-9a-f]{64})");
     private static final Pattern CLUSTER_REMARK = Pattern.compile("# Hawser cluster ([0-9a-f]{64})");
@@ -30,7 +30,14 @@ final class TrustRoots {
 
     private TrustRoots() {}
 
-    static TrustRoot of(String argument) throws IOException {
+    public static Hash clusterOf(TrustRoot root) {
+        if (root instanceof TrustRoot.ClusterId named) {
+            return named.cluster();
+        }
+        throw CliException.usage("a ca.pem of release 0.1.0 does not name its cluster; give the trust.root, or the id");
+    }
+
+    public static TrustRoot of(String argument) throws IOException {
         if (argument.matches("[0-9a-fA-F]{64}")) {
             return TrustRoot.of(Hash.parse(argument));
         }

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(description = "Check a receipt, an export or a node's data folder, offline. Names the first bad entry.")
 public final class VerifyCommand extends HawserCommand {
-    private static final int MAX_RECEIPT_BYTES = 32 << 20;
+    static final int MAX_RECEIPT_BYTES = 32 << 20;
 
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "A receipt or an export.")
     @Nullable

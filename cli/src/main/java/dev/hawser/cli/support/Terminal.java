@@ -7,6 +7,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,12 @@ public final class Terminal {
     /** Whether {@link #progress} shows anything. */
     public boolean isScreen() {
         return screen;
+    }
+
+    /** A path as it can be pasted into a shell. */
+    public static String shellWord(Path path) {
+        String text = path.toString();
+        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
 
     public InputStream in() {

@@ -130,6 +130,24 @@ public final class Feeds {
         return cursor.text();
     }
 
+    /**
+     * For a cursor that gets {@code LOST_IN_RESTORE}: one that goes on from where the restore cut each shard. Its reader
+     * may have seen events that are gone. Any other cursor comes back as it is.
+     */
+    public String acceptLoss(FeedScope scope, String cursor) {
+        scheduler.requireMayBlock();
+        return await(rewind(scope, cursor));
+    }
+
+    public CompletableFuture<String> acceptLossAsync(FeedScope scope, String cursor) {
+        return handOver(rewind(scope, cursor));
+    }
+
+    private CompletableFuture<String> rewind(FeedScope scope, String cursor) {
+        return shardsOf(scope).thenComposeAsync(
+                shards -> new Rewind(shards, parse(cursor, scope, shards.width()), scheduler).run(), scheduler);
+    }
+
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
         return new Positions(sender, key, tenant, scheduler, unsettledSaves);

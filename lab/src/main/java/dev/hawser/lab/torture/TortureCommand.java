@@ -1,8 +1,12 @@
 package dev.hawser.lab.torture;
 
 import dev.hawser.admin.ClusterStatus;
+import dev.hawser.cli.InProcess;
 import dev.hawser.cli.admin.Admin;
+import dev.hawser.cli.cluster.LocalCluster;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Folders;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.lab.torture.faults.FaultKind;
@@ -11,6 +15,7 @@ import dev.hawser.lab.torture.faults.Scenario;
 import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.load.Caller;
+import dev.hawser.lab.torture.load.RestoreAudit;
 import dev.hawser.lab.torture.load.Workload;
 import dev.hawser.lab.torture.rig.Rig;
 import java.io.IOException;
@@ -24,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +58,11 @@ public final class TortureCommand extends VerdictCommand {
     Integer rate;
 
     @Option(names = "--faults", paramLabel = "KIND", split = ",", description = "Only these, of: ${COMPLETION-CANDIDATES}.")
-    List<FaultKind> faults = List.of(FaultKind.values());
+    @Nullable
+    List<FaultKind> faults;
+
+    @Option(names = "--archive", description = "Nodes archive and trim, the store has faults too, and the run ends with a restore.")
+    boolean archive;
 
     @Option(names = "--scenario", paramLabel = "NAME", description = "Fixed faults instead, at the size that they need: ${COMPLETION-CANDIDATES}.")
     @Nullable
@@ -75,16 +85,17 @@ public final class TortureCommand extends VerdictCommand {
                 "--seconds, --shards and --rate must be at least 1");
         require(basePort >= 0 && basePort <= 65_000, "--base-port is at most 65000");
         require(dir == null || !Files.exists(dir), dir + " exists; name a new folder");
+        archive |= scenario == Scenario.ARCHIVE
+                || (faults != null && faults.stream().anyMatch(FaultKind::needsArchive));
         // The shim knows a node's files by the paths that the kernel reports.
         Path folder = (dir == null ? Files.createTempDirectory("hawser-torture-") : Files.createDirectories(dir))
                 .toRealPath();
         Path history = folder.resolve("history.jsonl");
         terminal().note("Seed %d: %d nodes and %d shards in %s".formatted(seed, nodeCount, shardCount, folder));
         try (Recorder recorder = new Recorder(history);
-                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, terminal()::note)) {
+                Rig rig = new Rig(folder, nodeCount, shardCount, basePort, archive, terminal()::note)) {
             rig.cluster.up(terminal()::progress);
             torture(rig, recorder, appendRate);
-            rig.recordChains(recorder);
             recorder.add(new Line.End(recorder.source(), recorder.now()));
         }
         if (judge(List.of(history), Duration.ZERO) && dir == null) {
@@ -106,7 +117,9 @@ public final class TortureCommand extends VerdictCommand {
                 Nemesis nemesis = new Nemesis(new Nemesis.Stage(rig, admin, caller, workload, recorder), random,
                         terminal()::note);
                 if (scenario == null) {
-                    nemesis.runRandom(faults, Duration.ofSeconds(seconds));
+                    nemesis.runRandom(Objects.requireNonNullElse(faults,
+                            Stream.of(FaultKind.values()).filter(kind -> archive || !kind.needsArchive()).toList()),
+                            Duration.ofSeconds(seconds));
                 } else {
                     nemesis.run(scenario);
                 }
@@ -114,7 +127,31 @@ public final class TortureCommand extends VerdictCommand {
                 workload.stop();
                 workload.audit(admin.directory(), AUDIT_PATIENCE);
                 terminal().note(rejections(admin.survey()));
+                if (archive) {
+                    endWithRestore(rig, workload, recorder);
+                    return;
+                }
             }
+        }
+        rig.recordChains(recorder);
+    }
+
+    private void endWithRestore(Rig rig, Workload workload, Recorder recorder)
+            throws IOException, InterruptedException {
+        terminal().progress("restoring from the archive");
+        try {
+            InProcess operator = new InProcess(rig.cluster.adminProfile());
+            operator.run("", "archive", "flush", "--timeout", "100");
+            rig.archive().mount(false);
+            RestoreAudit audit = workload.writeWhatARestoreLoses();
+            rig.recordChains(recorder);
+            rig.archive().mount(true);
+            try (LocalCluster restored = rig.restore(); HawserClient client = restored.connect()) {
+                audit.check(client);
+            }
+            terminal().note("The archive was verified and restored.");
+        } catch (CliException failure) {
+            recorder.stuck("no restore: " + failure.getMessage());
         }
     }
 

@@ -2,9 +2,11 @@ package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.SecretKeys;
+import dev.hawser.api.KeyRank;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.files.OwnerOnly;
@@ -34,10 +36,10 @@ public record Bundle(Path folder) {
     private static final int SEEDS = 5;
 
     record FirstKeys(SecretKeys secrets, IssuedKey issued) {
-        static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node) {
+        static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node, int epoch) {
             SecretKeys secrets = SecretKeys.generate();
             return new FirstKeys(secrets,
-                    authority.issue(cluster, node.id(), 1, secrets.publicKeys(), Authority.hostsOf(node)));
+                    authority.issue(cluster, node.id(), epoch, secrets.publicKeys(), Authority.hostsOf(node)));
         }
     }
 
@@ -51,7 +53,15 @@ public record Bundle(Path folder) {
     public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable Position pin,
             Authority authority, NodeSpec node, Map<String, String> settings) throws IOException {
         return create(folder, genesis.cluster(), genesis.encode(), topology, pin,
-                FirstKeys.issue(genesis.cluster(), authority, node), node, settings);
+                FirstKeys.issue(genesis.cluster(), authority, node, firstEpoch(genesis, topology, authority)), node,
+                settings);
+    }
+
+    /** A restore leaves no founding node, and retires the low epochs of every id, also of one that is not yet used. */
+    private static int firstEpoch(Genesis genesis, Topology topology, Authority authority) {
+        long lowest = topology.members().stream().mapToLong(NodeEntry::keyFloor).min().orElse(0);
+        boolean mayBeRestored = genesis.nodes().stream().allMatch(founder -> topology.node(founder.id()).removed());
+        return mayBeRestored && lowest > KeyRank.of(authority.epoch(), 1) ? KeyRank.epoch(lowest) : 1;
     }
 
     static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, @Nullable Position pin,
@@ -117,6 +127,11 @@ public record Bundle(Path folder) {
     /** The orders that raise a new cluster's level and name its archive. Only the directory's first members have them. */
     public Path firstOrder() {
         return folder.resolve("first-order");
+    }
+
+    /** What a restored node starts from. The node deletes it once that is in its data folder. */
+    public Path seed() {
+        return folder.resolve("restored");
     }
 
     /** The operator writes it, for an archive in S3. */

@@ -66,7 +66,7 @@ public final class ClusterFounder {
         byte[] encoded = genesis.encode();
         OwnerOnly.createFolders(out);
         List<Bundle.FirstKeys> keys = nodes.parallelStream()
-                .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node)).toList();
+                .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node, 1)).toList();
         List<byte[]> orders = new ArrayList<>(List.of(raiseLevel(genesis.cluster(), authority, keys)));
         if (archive != null) {
             orders.add(sign(genesis.cluster(), authority, Id128.random(new SecureRandom()),
@@ -93,14 +93,17 @@ public final class ClusterFounder {
             throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
         }
         TrustFolder.write(out, genesis.cluster(), genesis.topology(), 0, List.of(authority));
-        int seeds = Math.min(PROFILE_SEEDS, nodes.size());
-        Profile admin = new Profile(genesis.cluster().toString(),
-                IntStream.range(0, seeds).mapToObj(i -> nodes.get(i * nodes.size() / seeds).client()).toList(),
+        Profile admin = new Profile(genesis.cluster().toString(), seeds(nodes),
                 List.of(authority.ca()), authority.issueClient(genesis.cluster()), adminKey.text(0),
                 List.of());
         AuthorityFile.save(AuthorityFile.beside(adminProfile(out)), admin.cluster(), List.of(authority));
         admin.save(adminProfile(out));
         return new Founded(genesis, admin, authority, bundles);
+    }
+
+    static List<String> seeds(List<NodeSpec> nodes) {
+        int seeds = Math.min(PROFILE_SEEDS, nodes.size());
+        return IntStream.range(0, seeds).mapToObj(i -> nodes.get(i * nodes.size() / seeds).client()).toList();
     }
 
     /**

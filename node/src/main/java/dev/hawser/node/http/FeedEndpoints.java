@@ -9,8 +9,11 @@ import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.pools.Resource;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds, as pages or as server-sent events, and their named positions. */
 final class FeedEndpoints {
@@ -75,7 +78,7 @@ final class FeedEndpoints {
 
     private CompletableFuture<Response> serve(HttpCall call, FeedScope scope) {
         String key = call.key();
-        call.target().allow("cursor", "limit");
+        call.target().allow("cursor", "limit", "accept_loss");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
         FeedLease lease = new FeedLease(sender, call.reservation());
@@ -84,7 +87,7 @@ final class FeedEndpoints {
         Feeds feeds = new Feeds(lease, key, backend.cluster(), bulk);
         if (!EventStream.isAskedFor(call.headers())) {
             call.reserve(Resource.BULK_READS, 1);
-            return feeds.pageAsync(scope, cursor, limit)
+            return from(call, feeds, scope, cursor, start -> feeds.pageAsync(scope, start, limit))
                     .thenApply(batch -> Response.page(page(batch, EventJson.Breaks.KEPT)));
         }
         // A client that reconnects repeats its first URL, so the header is the newer of the two.
@@ -92,13 +95,26 @@ final class FeedEndpoints {
         CompletableFuture<Response> opened;
         try {
             call.reserve(Resource.STREAMS, 1);
-            opened = feeds.followAsync(scope, lastSeen.isEmpty() ? cursor : lastSeen)
+            opened = from(call, feeds, scope, lastSeen.isEmpty() ? cursor : lastSeen,
+                    start -> feeds.followAsync(scope, start))
                     .thenApply(
                             follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk).response());
         } catch (Problem refusal) {
             opened = CompletableFuture.failedFuture(refusal);
         }
         return opened.exceptionally(error -> EventStream.refuse(call.headers(), Problem.from(error, false)));
+    }
+
+    /** Reads from the cursor, or from the cut if a restore lost its place and the caller accepts that. */
+    private static <T> CompletableFuture<T> from(HttpCall call, Feeds feeds, FeedScope scope, @Nullable String cursor,
+            Function<@Nullable String, CompletableFuture<T>> read) {
+        String accept = Objects.requireNonNullElse(call.target().text("accept_loss"), "false");
+        if (!accept.equals("true") && !accept.equals("false")) {
+            throw Problem.badRequest("accept_loss is true or false, not " + Problem.quote(accept));
+        }
+        return cursor == null || accept.equals("false")
+                ? read.apply(cursor)
+                : feeds.acceptLossAsync(scope, cursor).thenCompose(read);
     }
 
     static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {

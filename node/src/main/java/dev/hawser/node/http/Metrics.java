@@ -1,8 +1,10 @@
 package dev.hawser.node.http;
 
+import dev.hawser.admin.NodeArchive;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.engine.NodeReport;
+import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.Latencies;
 import dev.hawser.node.runtime.NodeContext;
@@ -30,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,13 +43,14 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(NodeContext node, NodeReport report, HttpApi api, long forwarded) {
+    static Response scrape(NodeContext node, NodeReport report, ArchiveReport archive, HttpApi api, long forwarded) {
         Metrics metrics = new Metrics();
         metrics.work(node.engine().counters());
         metrics.latencies(node.latencies());
         metrics.rejections(node, report);
         metrics.replicas(report);
         metrics.health(node, report);
+        metrics.archive(node.archive().describe(archive));
         metrics.pools(node.pools());
         metrics.http(api, forwarded);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -136,6 +140,19 @@ final class Metrics {
         gauge("heap_max_bytes", "The limit of the process's Java heap.", (double) runtime.maxMemory());
         counter("cpu_seconds", "The process's CPU time.",
                 (double) ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000);
+    }
+
+    private void archive(NodeArchive archive) {
+        gauge("disk_days_left", "Days until the disk is full, at the rate of the last day.",
+                Objects.requireNonNullElse(archive.daysLeft(), Double.POSITIVE_INFINITY));
+        gauge("archive_healthy", "0 while this node cannot use the archive, or has found damage in it.",
+                archive.trouble().isEmpty() ? 1 : 0);
+        gauge("archive_lag_seconds", "The age of the oldest event that is not archived, in the shards led here.",
+                (double) archive.shards().stream().mapToLong(NodeArchive.Shard::waitingMillis).max().orElse(0) / 1000);
+        gauge("archive_lag_bytes", "About how much is committed and not archived, in the shards led here.",
+                (double) archive.shards().stream().mapToLong(NodeArchive.Shard::waitingBytes).sum());
+        gauge("archive_bytes", "What the archive holds of the shards led here.",
+                (double) archive.shards().stream().mapToLong(NodeArchive.Shard::bytes).sum());
     }
 
     private void pools(Pools pools) {

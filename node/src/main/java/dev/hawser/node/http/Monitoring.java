@@ -21,8 +21,10 @@ final class Monitoring {
         report = new Recent<>(() -> node.engine().report().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE,
                         "the node's engine is stuck, or has stopped after a disk failure; see its log"))));
-        metrics = new Recent<>(() -> report.get().thenApplyAsync(
-                latest -> Metrics.scrape(node, latest, api, forwarded.getAsLong()), node.threads().offload(true)));
+        metrics = new Recent<>(() -> report.get().thenCombineAsync(
+                node.engine().archiveReport().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS),
+                (latest, archive) -> Metrics.scrape(node, latest, archive, api, forwarded.getAsLong()),
+                node.threads().offload(true)));
     }
 
     CompletableFuture<Response> metrics() {

@@ -92,6 +92,7 @@ public final class AdminOperations {
         operations.registerKeyless(AdminClient.READMIT, (_, call) -> admin.readmit(call.body()));
         operations.registerForAdmins(AdminClient.CONSENT,
                 (_, call) -> WireReader.whole(call.body(), in -> admin.consent(Id128.read(in), in.smallNumber())));
+        operations.registerForAdmins(AdminClient.ARCHIVE_FLUSH, (_, call) -> admin.flushArchive(call.body()));
         operations.registerForAdmins(AdminClient.VOUCH, (_, call) -> admin.vouch(call.body()));
         operations.registerForAdmins(AdminClient.ANNOUNCE, (_, call) -> admin.announce(call.body()));
         operations.registerForAdmins(AdminClient.TENANTS,
@@ -162,7 +163,7 @@ public final class AdminOperations {
                 report.damaged(), new NodeFitness(report.health().grade().code(), report.health().reason(),
                         Math.clamp(Math.round(100 * report.room()), 0, 100),
                         engine.counters().get(Counters.Kind.HAND_OVERS_TAKEN)),
-                report.copiedPerSecond());
+                report.copiedPerSecond(), node.archive().describe(engine.archiveReport().get()));
     }
 
     private Reply consent(Id128 order, int level) {
@@ -252,6 +253,12 @@ public final class AdminOperations {
         return outcome == null
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node has not applied that order")
                 : result(outcome::write);
+    }
+
+    private Reply flushArchive(byte[] body) {
+        List<Integer> done = WireReader.whole(body,
+                in -> node.archive().flush(Id128.read(in), in.list(directory.shardCount() + 1, Shards::read)));
+        return result(out -> out.list(done, Shards::write));
     }
 
     private Reply announce(byte[] body) {

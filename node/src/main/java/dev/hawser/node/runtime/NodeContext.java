@@ -4,6 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.engine.Engine;
+import dev.hawser.node.archive.ArchiveWatch;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.pools.Pools;
@@ -43,4 +44,6 @@ public interface NodeContext {
     Latencies.OfNode latencies();
 
     Alarms alarms();
+
+    ArchiveWatch archive();
 }

@@ -31,6 +31,9 @@ public enum FaultKind {
     MOVE(Group.CHANGE, Changes::move),
     DRAIN(Group.CHANGE, Changes::drain),
     REMOVE(Group.CHANGE, Retirements::remove),
+    FLUSH(Group.STORE, ArchiveFaults::flush),
+    LOST_STORE(Group.STORE, ArchiveFaults::unmount),
+    LYING_STORE(Group.STORE, ArchiveFaults::lie),
     REVOKE(Group.ALONE, Changes::revoke),
     REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
     REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
@@ -41,7 +44,7 @@ public enum FaultKind {
     // @formatter:on
 
     private enum Group {
-        PROCESS, DATA_LOSS, NETWORK, SHIM, CHANGE, ALONE
+        PROCESS, DATA_LOSS, NETWORK, SHIM, CHANGE, STORE, ALONE
     }
 
     interface Action {
@@ -66,6 +69,10 @@ public enum FaultKind {
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public boolean needsArchive() {
+        return group == Group.STORE;
     }
 
     boolean possibleOn(Rig rig) {

@@ -69,6 +69,10 @@ public final class Nemesis {
             if (!step.stream().allMatch(kind -> kind.possibleOn(rig)) || (first == FaultKind.ADD && !atSize)) {
                 continue;
             }
+            // A run is far shorter than a shard waits by itself, and every fault should meet a log that is trimmed.
+            if (rig.hasArchive() && random.nextInt(3) == 0 && !take(List.of(Named.of(FaultKind.FLUSH)))) {
+                return;
+            }
             if ((step.contains(FaultKind.REMOVE) && atSize && !take(List.of(Named.of(FaultKind.ADD))))
                     || !take(step.stream().map(Named::of).toList())) {
                 return;

@@ -22,7 +22,9 @@ public enum Scenario {
     /** Every key rotates, and then a leader is removed, each while the proxies hold 50,000 TLS records. */
     FRAMES_IN_FLIGHT(15, 4096, 3000),
     /** 300 shards move during a rotation, while two nodes and half of the client's requests get the news late. */
-    MOVES(15, 4096, 2000);
+    MOVES(15, 4096, 2000),
+    /** Nodes archive and trim; the store fails and lies; replicas start from it; and the cluster is restored from it. */
+    ARCHIVE(6, 8, 200);
 
     private static final int HELD_RECORDS = 50_000;
     private static final int ZONES = 5;
@@ -61,6 +63,9 @@ public enum Scenario {
                     List.of(new Nemesis.Named("rotate-in-flight",
                             step -> withFramesHeld(step, held -> held.operate("keys", "rotate", "--all")))),
                     List.of(new Nemesis.Named("remove-in-flight", Scenario::removeWithFramesHeld)));
+            case ARCHIVE -> Stream.of(FaultKind.FLUSH, FaultKind.LOST_STORE, FaultKind.FLUSH, FaultKind.LYING_STORE,
+                    FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL).map(Nemesis.Named::of)
+                    .map(List::of).toList();
             case MOVES -> List.of(List.of(new Nemesis.Named("move-rotate-late", Scenario::moveWhileLate)));
         };
     }

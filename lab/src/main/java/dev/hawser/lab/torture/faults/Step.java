@@ -94,6 +94,15 @@ final class Step {
         workload.requireWrites(WRITE_PATIENCE);
     }
 
+    /** For a fault that must not stop the main job, though another beside it may. */
+    void lingerWithWritesIfAlone() throws IOException, InterruptedException {
+        if (alone) {
+            lingerWithWrites();
+        } else {
+            linger();
+        }
+    }
+
     /** Runs an operator's command until it succeeds. With no other fault under way, it must do so at once. */
     void operate(String... command) throws InterruptedException {
         long start = System.nanoTime();

@@ -172,6 +172,11 @@ public final class Workload implements AutoCloseable {
         auditProofs(TrustRoot.of(Hash.parse(caller.client.cluster()), topology.retirements(directory.version())));
     }
 
+    /** After the audit, and once the archive has everything and takes no more. */
+    public RestoreAudit writeWhatARestoreLoses() throws IOException, InterruptedException {
+        return new RestoreAudit(caller, jobs, tenants.all());
+    }
+
     /** The oldest events must still be provable to a verifier who knows of every retirement since. */
     private void auditProofs(TrustRoot current) throws InterruptedException {
         auditor.audit(current);

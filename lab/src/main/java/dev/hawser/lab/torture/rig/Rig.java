@@ -1,8 +1,11 @@
 package dev.hawser.lab.torture.rig;
 
+import dev.hawser.cli.InProcess;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.Ports;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.lab.torture.liar.Liar;
@@ -32,6 +35,8 @@ public final class Rig implements Closeable {
     public static final Duration REPAIR_GRACE = Duration.ofSeconds(20);
     /** More than the default, so that replica sets overlap and a node's fault reaches more peers. */
     private static final int SETS_PER_NODE = 2;
+    /** With an archive, nodes trim all that they may. */
+    private static final String RETENTION = "1MiB";
 
     public final LocalCluster cluster;
     public final Network network;
@@ -41,22 +46,25 @@ public final class Rig implements Closeable {
     private final Thread killer = new Thread(this::killAll);
     private final ClusterSpec spec;
     private final @Nullable Shim shim;
+    private final @Nullable ArchiveFolder archive;
     private final Set<Integer> members = new ConcurrentSkipListSet<>();
     private final Set<Integer> removedButRunning = new ConcurrentSkipListSet<>();
     private final Set<Integer> leaving = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Liar> liars = new ConcurrentHashMap<>();
 
     /** With a {@code basePort} of 0 it finds free ports. It starts nothing. */
-    public Rig(Path dir, int nodes, int shards, int basePort, Consumer<String> log)
+    public Rig(Path dir, int nodes, int shards, int basePort, boolean archives, Consumer<String> log)
             throws IOException, InterruptedException {
         int room = nodes + SPARE_NODES;
         folder = Files.createDirectories(dir.resolve("rig"));
         network = new Network(room);
         spec = ClusterSpec.of(nodes, shards, basePort == 0 ? Ports.freeBase(2 * room) : basePort)
                 .withSetsPerNode(SETS_PER_NODE)
-                .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s"));
+                .withSettings(Map.of("repair-grace", REPAIR_GRACE.toSeconds() + "s", "local-retention", RETENTION));
+        archive = archives ? new ArchiveFolder(dir) : null;
         shim = buildShim(folder, log);
-        cluster = LocalCluster.create(dir.resolve("cluster"), spec.withAdvertised(node -> advertised(node.id())));
+        cluster = LocalCluster.create(dir.resolve("cluster"), spec.withAdvertised(node -> advertised(node.id())),
+                archive == null ? null : archive.location());
         for (int node : cluster.ids()) {
             enlist(node);
         }
@@ -130,7 +138,8 @@ public final class Rig implements Closeable {
         List<String> lines = new ArrayList<>(Files.readAllLines(config));
         lines.removeIf(line -> line.startsWith("listen-") || line.startsWith("repair-grace"));
         lines.addAll(List.of("listen-peer = " + own.peer(), "listen-client = " + own.client(),
-                "listen-http = " + own.http(), "repair-grace = " + REPAIR_GRACE.toSeconds() + "s"));
+                "listen-http = " + own.http(), "repair-grace = " + REPAIR_GRACE.toSeconds() + "s",
+                "local-retention = " + RETENTION));
         Files.write(config, lines);
         cluster.rescan();
         enlist(node);
@@ -182,6 +191,33 @@ public final class Rig implements Closeable {
     /** The members, and removed nodes that are not yet buried. */
     public List<Integer> everyone() {
         return Stream.concat(members.stream(), removedButRunning.stream()).toList();
+    }
+
+    public boolean hasArchive() {
+        return archive != null;
+    }
+
+    public ArchiveFolder archive() {
+        return Objects.requireNonNull(archive);
+    }
+
+    /**
+     * Restores the stopped cluster's archive onto as few nodes as a shard needs. They are reached without proxies, at
+     * the ports of the first old ones.
+     */
+    public LocalCluster restore() throws IOException {
+        Path dir = cluster.dir().resolveSibling("restored");
+        try {
+            new InProcess(cluster.adminProfile()).run("", "cluster", "restore", "--archive", archive().location().url(),
+                    "--accept-loss", "--dir", dir.toString(), "--nodes", "" + Genesis.DEFAULT_REPLICAS, "--base-port",
+                    "" + spec.basePort());
+        } catch (CliException failure) {
+            if (LocalCluster.existsIn(dir)) {
+                LocalCluster.open(dir).close();
+            }
+            throw failure;
+        }
+        return LocalCluster.open(dir);
     }
 
     public boolean hasShim() {

@@ -1,0 +1,82 @@
+package dev.hawser.admin;
+
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive and the disks, as the nodes that answered report them.
+ *
+ * @param location the one that most of them name
+ * @param shards by id, each as its leader says
+ * @param isWhole whether every shard is among them
+ * @param directoryVersion the newest that a node has read back from the archive
+ */
+public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<Integer, NodeArchive> nodes,
+        Map<Integer, NodeArchive.Shard> shards, boolean isWhole, long directoryVersion) {
+    public static ArchiveSummary of(ClusterStatus status) {
+        Map<Integer, NodeArchive> nodes = new TreeMap<>();
+        Map<Integer, NodeArchive.Shard> shards = new TreeMap<>();
+        status.reports().forEach((node, report) -> {
+            NodeArchive archive = report.archive();
+            if (archive != null) {
+                nodes.put(node, archive);
+                archive.shards().stream().filter(replica -> speaksFor(status, node, replica.shard()))
+                        .forEach(replica -> shards.merge(replica.shard(), replica, ArchiveSummary::furthest));
+            }
+        });
+        return new ArchiveSummary(commonest(nodes, NodeArchive::location),
+                Objects.requireNonNullElse(commonest(nodes, NodeArchive::era), 0), nodes, shards,
+                shards.size() == status.shards().size(),
+                nodes.values().stream().mapToLong(NodeArchive::directoryVersion).max().orElse(0));
+    }
+
+    /** One that is catching up may know of less than there is. */
+    private static boolean speaksFor(ClusterStatus status, int node, int shard) {
+        return shard != Shards.DIRECTORY && status.topology().hasShard(shard) && status.shard(shard).isRecovered(node);
+    }
+
+    private static NodeArchive.Shard furthest(NodeArchive.Shard one, NodeArchive.Shard other) {
+        return Comparator.comparingLong(NodeArchive.Shard::archived)
+                .thenComparingLong(NodeArchive.Shard::waitingMillis).compare(one, other) >= 0 ? one : other;
+    }
+
+    private static <T> @Nullable T commonest(Map<Integer, NodeArchive> nodes, Function<NodeArchive, @Nullable T> part) {
+        List<T> said = nodes.values().stream().map(part).filter(Objects::nonNull).toList();
+        return said.stream().collect(Collectors.groupingBy(each -> each, Collectors.counting())).entrySet().stream()
+                .max(Map.Entry.comparingByValue()).map(Map.Entry::getKey).orElse(null);
+    }
+
+    public long bytes() {
+        return shards.values().stream().mapToLong(NodeArchive.Shard::bytes).sum();
+    }
+
+    public long waitingBytes() {
+        return shards.values().stream().mapToLong(NodeArchive.Shard::waitingBytes).sum();
+    }
+
+    /** The age of the oldest event that a restore would lose. */
+    public long lagSeconds() {
+        return Math.ceilDiv(shards.values().stream().mapToLong(NodeArchive.Shard::waitingMillis).max().orElse(0),
+                1000);
+    }
+
+    /** Whether no shard has a certificate. */
+    public boolean isSurelyEmpty() {
+        return isWhole && shards.values().stream().allMatch(shard -> shard.archived() == 0);
+    }
+
+    /** The node whose disk would fill first, or null if none is filling. */
+    public @Nullable Integer fullest() {
+        return nodes.entrySet().stream().filter(each -> each.getValue().daysLeft() != null)
+                .min(Comparator.comparing(each -> Objects.requireNonNull(each.getValue().daysLeft())))
+                .map(Map.Entry::getKey).orElse(null);
+    }
+}

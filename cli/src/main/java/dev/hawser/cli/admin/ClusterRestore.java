@@ -1,0 +1,138 @@
+package dev.hawser.cli.admin;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.cli.archive.CutReport;
+import dev.hawser.cli.archive.StoreOptions;
+import dev.hawser.cli.archive.Survey;
+import dev.hawser.cli.cluster.ClusterInitCommand;
+import dev.hawser.cli.cluster.NewMachines;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.HawserCommand;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.Profile;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.node.config.Bundle;
+import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.ClusterRestorer;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.restore.ArchivedDirectory;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.Restored;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code cluster restore}. */
+@Command(description = "Make a lost cluster anew from its archive, on new nodes. It takes the old admin profile, with its authority.")
+public final class ClusterRestore extends HawserCommand {
+    record Result(@JsonUnwrapped CutReport archive, int newEra, String profile, List<ClusterInitCommand.Placed> nodes,
+            List<CredentialList.Listed> credentials) {}
+
+    private static final int MOST_CREDENTIALS_SHOWN = 50;
+
+    @Option(names = "--archive", paramLabel = "URL", required = true, description = "A folder, or s3://BUCKET/PREFIX. The restored cluster goes on writing to it, so give a drill a copy.")
+    private String url = "";
+
+    @Option(names = "--accept-loss", description = "Required: whatever had not reached the archive is lost for good, and the old nodes are retired.")
+    private boolean acceptLoss;
+
+    @Option(names = "--cut-at-damage", order = 923, description = "End a shard before its first damaged or missing volume, and lose all after it, instead of refusing.")
+    private boolean cutAtDamage;
+
+    @Mixin
+    private NewMachines target = new NewMachines();
+
+    @Mixin
+    private StoreOptions stores = new StoreOptions();
+
+    @Mixin
+    private Survey survey = new Survey();
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+        AdminCommand.requireUsage(acceptLoss,
+                "a restore loses whatever had not reached the archive, and retires the old"
+                        + " nodes. `hawser archive verify --archive URL` shows where it ends; then pass --accept-loss");
+        ArchiveLocation location = stores.location(url);
+        target.check();
+        Profile admin = Profile.load(profilePath());
+        List<Authority> held = new AuthoritySecrets(profilePath()).read();
+        Hash cluster = Hash.parse(admin.cluster());
+        try (ObjectStore store = stores.open(location, cluster)) {
+            ArchivedDirectory archived = survey.directory(store, cluster, terminal());
+            ClusterRestorer restorer = new ClusterRestorer(archived, admin, held);
+            List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
+            Survey.Found found = survey.cuts(archived, admin.retirements(), terminal());
+            CutReport report = CutReport.of(found);
+            report.lines().stream().skip(1).forEach(this::say);
+            requireRestorable(found);
+
+            terminal().progress("signing the new era");
+            Restored restored = target.write(() -> restorer.restore(target.folder(), machines,
+                    machine -> target.settingsOf(machine, machines.size()), found.cuts(), location, Admin.actor()));
+            for (NodeSpec node : restored.directory().topology().active()) {
+                stores.giveCredentials(new Bundle(ClusterFounder.bundleFolder(target.folder(), node.id())));
+            }
+            if (target.isLocal()) {
+                target.start(terminal()::progress);
+            }
+            report(report, restored.directory(), location);
+        }
+    }
+
+    private void requireRestorable(Survey.Found found) {
+        if (!found.damage().isEmpty() && !cutAtDamage) {
+            throw CliException.failed("the archive is damaged, so nothing was restored: "
+                    + CutReport.firstOf(found.damage())
+                    + ". Put the objects back, or pass --cut-at-damage to end at the"
+                    + " cuts before them"
+                    + (survey.isQuick()
+                            ? ""
+                            : ", or --quick to keep what follows old damage, which then fails to read"));
+        }
+        if (!found.lacking().isEmpty()) {
+            throw CliException.failed("nothing was restored: " + CutReport.firstOf(found.lacking())
+                    + ". Find the missing objects, or leave out --expect to lose those entries");
+        }
+        found.damage().forEach(each -> terminal().note("hawser: cut short: " + Terminal.printable(each)));
+    }
+
+    private void report(CutReport report, Directory directory, ArchiveLocation location) {
+        List<CredentialList.Listed> credentials = directory.credentials().stream()
+                .filter(each -> each.access() != Access.REVOKED)
+                .sorted(Comparator.comparing((Credential each) -> !each.tenants().isEmpty()))
+                .map(CredentialList::listed)
+                .toList();
+        List<ClusterInitCommand.Placed> nodes = ClusterInitCommand.placed(directory.topology().active(),
+                target.folder());
+        Path profile = ClusterFounder.adminProfile(target.folder()).toAbsolutePath().normalize();
+        int era = EraChoice.number(directory.eras().term());
+
+        List<String> lines = new ArrayList<>(List.of("", "A revocation after that is lost. Review these "
+                + Names.count(credentials.size(), "credential") + ", which work again:"));
+        credentials.stream().limit(MOST_CREDENTIALS_SHOWN)
+                .forEach(each -> lines.add("  " + Terminal.printable(each.line())));
+        if (credentials.size() > MOST_CREDENTIALS_SHOWN) {
+            lines.add("  and " + (credentials.size() - MOST_CREDENTIALS_SHOWN) + " more: `hawser credential list`");
+        }
+        lines.addAll(List.of("", "Restored " + report.summary() + " as era " + era + ", on "
+                + Names.nodes(nodes.stream().map(ClusterInitCommand.Placed::id).toList())
+                + ". Every old node is retired."));
+        lines.add((target.isLocal() ? "" : ClusterInitCommand.instructions(nodes) + stores.reminder(location))
+                + "Give clients the new addresses, and auditors the new trust.root. To use the cluster:\n"
+                + "  export HAWSER_PROFILE=" + Terminal.shellWord(profile));
+        print(new Result(report, era, profile.toString(), nodes, credentials), String.join("\n", lines));
+    }
+}

@@ -1,0 +1,49 @@
+package dev.hawser.cli.archive;
+
+import dev.hawser.admin.ArchiveSummary;
+import dev.hawser.admin.NodeArchive;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive in {@code status} and {@code archive status}. Scripts rely on these names.
+ *
+ * @param url null if there is no archive
+ * @param daysOfDiskLeft on {@code fullestNode}, if nothing more were trimmed; null while no log grows
+ */
+public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int era, long bytes, long lagBytes,
+        long lagSeconds, @Nullable Double daysOfDiskLeft, @Nullable Integer fullestNode) {
+    public static ArchiveLine of(ArchiveSummary archive) {
+        ArchiveLocation location = archive.location();
+        Integer fullest = archive.fullest();
+        return new ArchiveLine(location == null ? null : location.url(),
+                location == null || !location.isS3() ? null : location.endpoint(), archive.era(), archive.bytes(),
+                archive.waitingBytes(), archive.lagSeconds(),
+                fullest == null ? null : days(Objects.requireNonNull(archive.nodes().get(fullest))), fullest);
+    }
+
+    public static @Nullable Double days(NodeArchive node) {
+        Double days = node.daysLeft();
+        return days == null ? null : Math.round(days * 100) / 100.0;
+    }
+
+    public static String text(@Nullable Double days) {
+        return days == null
+                ? "-"
+                : days > 999 ? "over 999" : String.format(Locale.ROOT, days < 10 ? "%.2f" : "%.0f", days);
+    }
+
+    public String text() {
+        String disk = fullestNode == null ? "" : text(daysOfDiskLeft) + " days of disk left, on node " + fullestNode;
+        if (url == null) {
+            return "No archive, so nothing is trimmed or backed up" + (disk.isEmpty() ? "." : ": " + disk + ".");
+        }
+        return "Archive " + url + " holds " + Sizes.of(bytes)
+                + (lagSeconds == 0 && lagBytes == 0
+                        ? ", with no lag."
+                        : "; it lags by " + lagSeconds + " s and " + Sizes.of(lagBytes) + ".")
+                + (disk.isEmpty() ? "" : " Untrimmed: " + disk + ".");
+    }
+}

@@ -1,0 +1,366 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.consensus.RaftLog;
+import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.loop.Counters;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.RequestRefusedException;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.storage.DamagedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each shard that this node leads round one cycle: cut a volume, gather a majority's seals on its base, commit
+ * the certificate, and publish that. Nothing here delays a commit, and any step can be lost and done again. On the loop.
+ */
+public final class Archiver {
+    private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Then the members that were not needed are asked too. */
+    private static final long ASK_ALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Then the store may have lost the objects, so they are made again. It doubles each time. */
+    private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int MOST_DOUBLINGS = 8;
+    /** A failure that has not recurred for this long is over. */
+    private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** Keeps a leader from queueing more at its members than they can check before it gives up. */
+    private static final int MOST_PROPOSALS = 16;
+
+    private final Loop loop;
+    private final ShardSet shards;
+    private final Proofs proofs;
+    private final Publisher publisher;
+    private final Lane lane;
+    private final Cosigner cosigner;
+    private final Map<Integer, Unarchived> led = new TreeMap<>();
+    private final List<Unarchived.Flush> directoryFlushes = new ArrayList<>();
+    private final Queue<Integer> turns = new ArrayDeque<>();
+    private @Nullable ObjectStore lastStore;
+    private int proposals;
+    private String trouble = "";
+    private long troubleAt;
+
+    public Archiver(ShardSet shards, Proofs proofs, Publisher publisher) {
+        loop = shards.loop;
+        this.shards = shards;
+        this.proofs = proofs;
+        this.publisher = publisher;
+        lane = new Lane(loop, this::failed);
+        cosigner = new Cosigner(shards, proofs, new Lane(loop, this::failed), () -> trouble = "");
+    }
+
+    private void failed(RuntimeException failure) {
+        if (!(failure instanceof DamagedException damage)) {
+            trouble = String.valueOf(failure.getMessage());
+            troubleAt = loop.now();
+        } else if (damage.index() != 0) {
+            shards.repairs.found(damage);
+        }
+    }
+
+    public @Nullable Rejection receive(int from, Message.ForArchive message) {
+        HostedShard shard = shards.get(message.shard());
+        if (shard == null || shard.id == Shards.DIRECTORY) {
+            return Rejection.MISROUTED;
+        }
+        switch (message) {
+            case Message.CertifyRequest request -> {
+                if (from == shard.replica.leader()) {
+                    cosigner.onRequest(request.statement());
+                }
+            }
+            case Message.CertifySeal sealed -> {
+                Unarchived backlog = led.get(shard.id);
+                Unarchived.Proposal proposal = backlog == null ? null : backlog.proposal;
+                if (proposal != null && sealed.statement().equals(proposal.statement)) {
+                    proposal.seals.put(from, sealed.seal());
+                    certify(shard, proposal);
+                }
+            }
+            // No replica trims, so none needs a base.
+            case Message.BaseOffer _,Message.LinkedBaseOffer _ -> {
+            }
+        }
+        return null;
+    }
+
+    /** Completes once the archive has all that the shard had committed anywhere before now. Only a leader can. */
+    public void flush(HostedShard shard, CompletableFuture<Void> done) {
+        CompletableFuture<Position> fresh = new CompletableFuture<>();
+        fresh.whenComplete((position, refusal) -> loop.later(() -> {
+            if (position == null || !leads(shard) || loop.platform.archive() == null) {
+                refuse(done);
+            } else if (shard.id == Shards.DIRECTORY) {
+                directoryFlushes.add(new Unarchived.Flush(position.index(), done));
+                settleDirectoryFlushes();
+            } else {
+                backlog(shard).flushes.add(new Unarchived.Flush(position.index(), done));
+                takeTurn(shard.id);
+            }
+        }));
+        shard.freshCommit(fresh);
+    }
+
+    private static void refuse(CompletableFuture<Void> flush) {
+        flush.completeExceptionally(new RequestRefusedException(
+                Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node does not lead that shard, or has no archive")));
+    }
+
+    private static boolean leads(@Nullable HostedShard shard) {
+        return shard != null && shard.replica.takesProposals() && shard.isAnswering();
+    }
+
+    private Unarchived backlog(HostedShard shard) {
+        return led.computeIfAbsent(shard.id, _ -> new Unarchived(loop.now()));
+    }
+
+    public void eachSecond() {
+        ObjectStore store = loop.platform.archive();
+        if (store == null) {
+            return;
+        }
+        boolean moved = lastStore != null && !store.equals(lastStore);
+        lastStore = store;
+        settleDirectoryFlushes();
+        led.entrySet().removeIf(each -> {
+            boolean lost = moved || !leads(shards.get(each.getKey()));
+            if (lost) {
+                each.getValue().flushes.forEach(flush -> refuse(flush.done()));
+            }
+            return lost;
+        });
+        List<HostedShard> leading = shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && leads(shard))
+                .toList();
+        leading.forEach(this::pursueProposal);
+        proposals = (int) led.values().stream().filter(backlog -> backlog.proposal != null).count();
+        // Those that are still in line keep their places, so that no busy shard can starve another.
+        if (turns.isEmpty()) {
+            leading.forEach(shard -> turns.add(shard.id));
+        }
+        proceed();
+    }
+
+    private void settleDirectoryFlushes() {
+        directoryFlushes.removeIf(flush -> {
+            if (publisher.progress().version() >= flush.index()) {
+                flush.done().complete(null);
+            } else if (!leads(shards.get(Shards.DIRECTORY))) {
+                refuse(flush.done());
+            }
+            return flush.done().isDone();
+        });
+    }
+
+    private void takeTurn(int shard) {
+        if (turns.size() <= 2 * led.size()) {
+            turns.add(shard);
+        }
+        proceed();
+    }
+
+    private void proceed() {
+        ObjectStore store = loop.platform.archive();
+        while (store != null && lane.isIdle() && !turns.isEmpty()) {
+            HostedShard shard = shards.get(turns.remove());
+            if (shard != null && leads(shard) && loop.now() - backlog(shard).retryAt >= 0) {
+                work(shard, backlog(shard), new ShardObjects(store, loop.cluster(), shard.id));
+            }
+        }
+    }
+
+    /** Starts the shard's next job, if it has one. */
+    private void work(HostedShard shard, Unarchived backlog, ShardObjects objects) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        long archived = newest == null ? 0 : newest.through();
+        long committed = shard.committed();
+        if (backlog.proposal != null && !backlog.proposal.base.previous().equals(baseOf(newest))) {
+            backlog.proposal = null;
+            backlog.abandoned = 0;
+            proposals--;
+        }
+        if (backlog.look.after() != archived || (!backlog.look.hasEvent() && backlog.look.through() < committed)) {
+            long from = backlog.look.after() == archived ? backlog.look.through() : archived;
+            run(shard, backlog, () -> look(shard.id, archived, from, committed), look -> backlog.look = look);
+        } else if (newest != null && (backlog.published == null || backlog.published.end().index() != archived)) {
+            run(shard, backlog, () -> {
+                Base base = objects.base(newest.statement().base());
+                publisher.publish(newest);
+                return base;
+            }, base -> backlog.published = base);
+        } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS) {
+            run(shard, backlog, new VolumeCutter(loop, proofs, objects, newest, committed, volumeBytes()), base -> {
+                trouble = "";
+                proposals++;
+                backlog.proposal = new Unarchived.Proposal(base, loop.now());
+                pursueProposal(shard);
+            });
+        }
+    }
+
+    private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
+        lane.run(backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY, job, result -> {
+            if (result == null) {
+                backlog.retryAt = loop.now() + RETRY_NANOS;
+            } else if (backlog.equals(led.get(shard.id)) && leads(shard)) {
+                then.accept(result);
+                takeTurn(shard.id);
+            }
+            proceed();
+        });
+    }
+
+    /** Each certificate is itself an entry, so an idle shard must not be archived for that alone. */
+    private Unarchived.Look look(int shard, long archived, long from, long committed) {
+        for (long index = from + 1; index <= committed; index++) {
+            Entry entry = loop.store.entry(shard, index);
+            if (entry == null) {
+                throw new DamagedException(shard, 0); // The replica has been dropped.
+            } else if (entry.body() instanceof EventBatch first) {
+                return new Unarchived.Look(archived, index - 1, first.timeMillis());
+            }
+        }
+        return new Unarchived.Look(archived, committed, Unarchived.Look.NO_EVENT);
+    }
+
+    /** Also ends the flushes that wait for nothing. */
+    private boolean isDue(HostedShard shard, Unarchived backlog, @Nullable ArchiveCertificate newest) {
+        // A restore can tell a thief's certificate from ours only by a later one whose keys are in force.
+        boolean stale = newest != null && (newest.statement().generation() < loop.directory.settledGeneration(shard.id)
+                || newest.seals().stream().anyMatch(proofs::isRetired));
+        backlog.flushes
+                .removeIf(flush -> !stale && flush.index() <= backlog.look.through() && flush.done().complete(null));
+        if (!stale && !backlog.look.hasEvent()) {
+            backlog.waitingSince = null;
+            return false;
+        }
+        long since = Objects.requireNonNullElse(backlog.waitingSince, loop.now());
+        backlog.waitingSince = since;
+        // The event's own time survives a change of leader, and this node's clock a leader whose time was wrong.
+        return !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes()
+                || loop.now() - since >= HOUR_NANOS
+                || TimeUnit.MILLISECONDS.toNanos(waitingMillis(backlog)) >= HOUR_NANOS;
+    }
+
+    /** A node holds one volume that it cuts and one that it checks. */
+    private long volumeBytes() {
+        return Math.min(Volume.FULL_BYTES, loop.settings.tailBytes() / 8);
+    }
+
+    private long waitingMillis(Unarchived backlog) {
+        return backlog.look.hasEvent() ? Math.max(1, loop.platform.wallMillis() - backlog.look.firstEventMillis()) : 0;
+    }
+
+    /** By the size of this node's recent entries, or else of the shard's archived ones: no entry pays for a count. */
+    private long waitingBytes(HostedShard shard, Unarchived backlog) {
+        long stored = loop.counters.get(Counters.Kind.ENTRIES_STORED);
+        Base base = backlog.published;
+        long each = Math.max(stored == 0 ? 0 : loop.counters.get(Counters.Kind.BYTES_STORED) / stored,
+                base == null ? 0 : base.totals().bytes() / base.end().index() / 2);
+        return backlog.look.hasEvent() ? (shard.committed() - backlog.look.through()) * each : 0;
+    }
+
+    private static Hash baseOf(@Nullable ArchiveCertificate certificate) {
+        return certificate == null ? Hash.ZERO : certificate.statement().base();
+    }
+
+    /** Asks for the seals that are missing. A move or a rotation may have made earlier ones useless. */
+    private void pursueProposal(HostedShard shard) {
+        Unarchived backlog = backlog(shard);
+        Unarchived.Proposal proposal = backlog.proposal;
+        RaftLog log = shard.replica.log();
+        if (proposal == null || !proposal.base.previous().equals(baseOf(log.archived()))) {
+            return;
+        }
+        long waited = loop.now() - proposal.madeAt;
+        if (waited > ABANDON_NANOS << Math.min(backlog.abandoned, MOST_DOUBLINGS) || !log.holds(proposal.base.end())) {
+            backlog.proposal = null;
+            backlog.abandoned++;
+            return;
+        }
+        Configuration members = log.committedConfiguration();
+        ArchiveStatement statement = new ArchiveStatement(shard.id, members.generation(), proposal.base.previous(),
+                proposal.base.end(), proposal.base.digest());
+        if (!statement.equals(proposal.statement)) {
+            proposal.statement = statement;
+            proposal.seals.clear();
+        }
+        if (certify(shard, proposal)) {
+            return;
+        }
+        if (!proposal.seals.containsKey(loop.self())) {
+            shards.host.seal(statement.digest(loop.cluster()), seal -> loop.later(() -> {
+                if (statement.equals(proposal.statement)) {
+                    proposal.seals.put(loop.self(), seal);
+                    certify(shard, proposal);
+                }
+            }));
+        }
+        // Each check reads the whole volume, so at first no more are asked than a majority needs.
+        members.voters().stream().filter(node -> node != loop.self())
+                .sorted(Comparator.comparing(node -> !shards.failureDetector.reachable(node)))
+                .limit(waited < ASK_ALL_NANOS ? Shards.majority(members.voters().size()) - 1 : Shards.MAX_MEMBERS)
+                .filter(node -> !proposal.seals.containsKey(node))
+                .forEach(node -> shards.host.send(node, new Message.CertifyRequest(shard.id, statement)));
+    }
+
+    /** Returns whether the seals are a majority, which the replica is then asked to commit. */
+    private boolean certify(HostedShard shard, Unarchived.Proposal proposal) {
+        Configuration members = shard.replica.log().committedConfiguration();
+        proposal.seals.values().removeIf(seal -> !members.voters().contains(seal.node()) || !members.honours(seal)
+                || proofs.isRetired(seal));
+        ArchiveStatement statement = proposal.statement;
+        if (statement == null || statement.generation() != members.generation() || shard.isDropped()
+                || proposal.seals.size() < Shards.majority(members.voters().size())) {
+            return false;
+        }
+        shard.replica.certify(new ArchiveCertificate(statement, List.copyOf(proposal.seals.values())));
+        shard.awaitCommit(shard.replica.log().last().index() + 1, loop.now() + RETRY_NANOS, () -> takeTurn(shard.id),
+                () -> {});
+        return true;
+    }
+
+    public ArchiveReport report() {
+        String own = loop.now() - troubleAt < TROUBLE_NANOS ? trouble : "";
+        return new ArchiveReport(own.isEmpty() ? publisher.progress().trouble() : own, publisher.progress().version(),
+                shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && led.containsKey(shard.id))
+                        .map(shard -> report(shard, backlog(shard))).toList());
+    }
+
+    private ArchiveReport.Shard report(HostedShard shard, Unarchived backlog) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        return new ArchiveReport.Shard(shard.id, newest == null ? null : newest.statement(),
+                backlog.published == null ? 0 : backlog.published.totals().bytes(), waitingBytes(shard, backlog),
+                waitingMillis(backlog));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.storage.DamagedException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one job at a time on the archive's threads, in steps that each wait for their turn in the budget. One at a
+ * time bounds the heap, since a job holds a volume. On the loop.
+ */
+final class Lane {
+    private final Loop loop;
+    private final Consumer<RuntimeException> onFailure;
+    private boolean busy;
+
+    /** {@code onFailure} hears of the store's failures, and of damage in the local log. */
+    Lane(Loop loop, Consumer<RuntimeException> onFailure) {
+        this.loop = loop;
+        this.onFailure = onFailure;
+    }
+
+    boolean isIdle() {
+        return !busy;
+    }
+
+    /** Calls {@code step} until it gives a result. {@code then} gets that, or null if the job failed. */
+    <T> void run(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
+        busy = true;
+        loop.budget.await(urgency, () -> {
+            loop.platform.offloadArchive(() -> {
+                long began = loop.platform.cpuNanos();
+                Runnable next = attempt(urgency, step, then);
+                long nanos = loop.platform.cpuNanos() - began;
+                loop.post(() -> {
+                    loop.budget.charge(urgency, nanos);
+                    busy = false;
+                    next.run();
+                });
+            });
+            return 0;
+        });
+    }
+
+    private <T> Runnable attempt(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
+        try {
+            T result = step.get();
+            return result == null ? () -> run(urgency, step, then) : () -> then.accept(result);
+        } catch (StoreException | DamagedException failure) {
+            return () -> {
+                onFailure.accept(failure);
+                then.accept(null);
+            };
+        } catch (RuntimeException | InternalError unexpected) {
+            // Every member reads the same objects, so an error that one of them causes must not stop the nodes.
+            loop.platform.requestFailed(unexpected);
+            return () -> then.accept(null);
+        }
+    }
+}

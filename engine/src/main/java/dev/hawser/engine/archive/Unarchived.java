@@ -1,0 +1,57 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard's leader knows of the entries that are not yet archived, and what it is doing about them. */
+final class Unarchived {
+    record Flush(long index, CompletableFuture<Void> done) {}
+
+    /** A base that is in the store, and the seals so far on its statement. */
+    static final class Proposal {
+        final Base base;
+        final long madeAt;
+        final Map<Integer, Seal> seals = new TreeMap<>();
+        @Nullable
+        ArchiveStatement statement;
+
+        Proposal(Base base, long madeAt) {
+            this.base = base;
+            this.madeAt = madeAt;
+        }
+    }
+
+    /** The entries after the newest certificate, as far as they have been looked at. */
+    record Look(long after, long through, long firstEventMillis) {
+        static final long NO_EVENT = Long.MIN_VALUE;
+
+        boolean hasEvent() {
+            return firstEventMillis != NO_EVENT;
+        }
+    }
+
+    final List<Flush> flushes = new ArrayList<>();
+    Look look = new Look(-1, 0, Look.NO_EVENT);
+    @Nullable
+    Proposal proposal;
+    /** The base of the newest certificate that has been read back from the store. */
+    @Nullable
+    Base published;
+    long retryAt;
+    /** How many proposals in a row have found no majority. */
+    int abandoned;
+    /** When this leader first saw that a volume will be needed; null while none will. */
+    @Nullable
+    Long waitingSince;
+
+    Unarchived(long now) {
+        retryAt = now;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Volume;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.storage.DamagedException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's job: reads the next volume from its log, uploads it, and makes its base from what the store gives back. */
+final class VolumeCutter implements Supplier<@Nullable Base> {
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final Loop loop;
+    private final Proofs proofs;
+    private final ShardObjects objects;
+    private final @Nullable ArchiveCertificate newest;
+    private final long committed;
+    private final long mostBytes;
+    private @Nullable Volume volume = new Volume(1 << 12);
+    private long next;
+    private @Nullable Base previous;
+    private @Nullable BaseBuilder builder;
+
+    VolumeCutter(Loop loop, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest, long committed,
+            long mostBytes) {
+        this.loop = loop;
+        this.proofs = proofs;
+        this.objects = objects;
+        this.newest = newest;
+        this.committed = committed;
+        this.mostBytes = mostBytes;
+        next = newest == null ? 1 : newest.through() + 1;
+    }
+
+    @Override
+    public @Nullable Base get() {
+        Volume filling = volume;
+        if (filling == null) {
+            return builder == null ? null : builder.step();
+        }
+        if (newest != null && previous == null) {
+            // First, so that no log is read for a store that is down.
+            previous = objects.base(newest.statement().base());
+        } else if (next <= committed && filling.weight() < mostBytes) {
+            fill(filling);
+        } else {
+            long attempt = loop.platform.random().nextLong();
+            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt),
+                    proofs::verifies);
+            volume = null;
+        }
+        return null;
+    }
+
+    private void fill(Volume filling) {
+        long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
+        while (next <= committed && filling.weight() < until) {
+            Stretch stretch = loop.store.copy(objects.shard(), next);
+            if (stretch == null) {
+                SealedBatch batch = loop.store.run(objects.shard(), next);
+                if (batch == null) {
+                    throw new DamagedException(objects.shard(), 0); // The replica has been dropped.
+                }
+                stretch = batch.from(next);
+            }
+            filling.add(stretch);
+            next = stretch.end().index() + 1;
+        }
+    }
+}

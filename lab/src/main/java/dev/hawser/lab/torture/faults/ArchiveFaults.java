@@ -1,0 +1,67 @@
+package dev.hawser.lab.torture.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Makes nodes archive and trim, and makes their store fail and lie. Every object is put back afterwards. */
+final class ArchiveFaults {
+    private static final int MOST_OBJECTS = 2000;
+
+    private ArchiveFaults() {}
+
+    static void flush(Step step) throws InterruptedException {
+        step.operate("archive", "flush", "--timeout", "100");
+    }
+
+    static void unmount(Step step) throws IOException, InterruptedException {
+        step.rig.archive().mount(false);
+        try {
+            step.lingerWithWritesIfAlone();
+        } finally {
+            step.rig.archive().mount(true);
+        }
+    }
+
+    /** A third of the objects vanish, have a bit of every kilobyte flipped, or get another's content. */
+    static void lie(Step step) throws IOException, InterruptedException {
+        List<Path> all = new ArrayList<>(step.rig.archive().objects());
+        Collections.shuffle(all, step.random);
+        List<Path> victims = all.subList(0, Math.min(MOST_OBJECTS, all.size() / 3));
+        step.note(victims.size() + " objects");
+        for (Path object : victims) {
+            Files.createLink(kept(object), object);
+            switch (step.random.nextInt(3)) {
+                case 0 -> Files.delete(object);
+                case 1 -> replace(object, flipped(step, Files.readAllBytes(object)));
+                default -> replace(object, Files.readAllBytes(all.getLast()));
+            }
+        }
+        try {
+            step.lingerWithWritesIfAlone();
+        } finally {
+            for (Path object : victims) {
+                Files.move(kept(object), object, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+    }
+
+    private static byte[] flipped(Step step, byte[] bytes) {
+        for (int at = step.random.nextInt(Math.clamp(bytes.length, 1, 1024)); at < bytes.length; at += 1024) {
+            bytes[at] ^= (byte) (1 << step.random.nextInt(Byte.SIZE));
+        }
+        return bytes;
+    }
+
+    private static void replace(Path object, byte[] bytes) throws IOException {
+        Files.move(Files.write(object.resolveSibling(".false"), bytes), object, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path kept(Path object) {
+        return object.resolveSibling(".true-" + object.getFileName());
+    }
+}

@@ -1,0 +1,110 @@
+package dev.hawser.node.config;
+
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.AuthorityFile;
+import dev.hawser.client.Passes;
+import dev.hawser.client.Profile;
+import dev.hawser.client.files.PrivateFiles;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.directory.topology.Topology;
+import dev.hawser.files.OwnerOnly;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.restore.ArchivedDirectory;
+import dev.hawser.restore.Cut;
+import dev.hawser.restore.EraFounder;
+import dev.hawser.restore.RestoreException;
+import dev.hawser.restore.Restored;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Makes a restored cluster's files: the same that {@link ClusterFounder} makes for a new one. */
+public final class ClusterRestorer {
+    private final Hash cluster;
+    private final Profile admin;
+    private final List<Authority> inForce;
+    private final Authority authority;
+    private final EraFounder founder;
+    private final ArchivedDirectory archived;
+
+    /** Throws {@link RestoreException} unless {@code held} has every authority that the archive has in force. */
+    public ClusterRestorer(ArchivedDirectory archived, Profile admin, List<Authority> held) {
+        this.archived = archived;
+        this.admin = admin;
+        cluster = archived.directory().cluster();
+        Topology topology = archived.directory().topology();
+        inForce = IntStream.range(topology.authorityFloor(), topology.authorities().size())
+                .mapToObj(epoch -> held.stream()
+                        .filter(each -> each.signingKey().publicKey().equals(topology.authorities().get(epoch).key()))
+                        .findFirst().orElseThrow(() -> lacks(epoch, held)))
+                .toList();
+        authority = inForce.getLast();
+        founder = new EraFounder(archived, authority.epoch(), authority.signingKey(), new SecureRandom());
+    }
+
+    private static RestoreException lacks(int epoch, List<Authority> held) {
+        return new RestoreException("the archive's directory needs the secret of authority " + epoch + ", and this one"
+                + " has " + held.stream().map(Authority::epoch).toList() + "; use the authority file from "
+                + (held.getLast().epoch() > epoch ? "before" : "after") + " `hawser keys rotate --authority`");
+    }
+
+    /**
+     * Writes the files, and then adds the era to the archive.
+     *
+     * @param machines with any ids: the nodes get the next unused ones, in this order
+     * @param settings a node's own configuration lines, given its place in {@code machines}
+     */
+    public Restored restore(Path out, List<NodeSpec> machines, Function<NodeSpec, Map<String, String>> settings,
+            List<Cut> cuts, ArchiveLocation location, String actor) throws IOException {
+        int first = founder.firstNodeId();
+        List<NodeSpec> nodes = IntStream.range(0, machines.size()).mapToObj(at -> machines.get(at).withId(first + at))
+                .toList();
+        List<Bundle.FirstKeys> keys = nodes.parallelStream()
+                .map(node -> Bundle.FirstKeys.issue(cluster, authority, node, founder.keyEpoch())).toList();
+        List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
+        // The profile's credential may be from after the cut, and a cluster that nobody can operate is not restored.
+        Credential known = archived.directory().authenticate(admin.key());
+        BearerKey fresh = known != null && known.admin() ? null : new BearerKey(Passes.newKey(new SecureRandom()));
+        if (fresh != null) {
+            also.add(new Change.IssueCredential(Credential.of(fresh.hash(), Access.ADMIN, List.of(), "restore")));
+        }
+        Restored restored = founder.found(nodes, id -> signer(keys.get(id - first)), cuts, also, actor,
+                System.currentTimeMillis());
+
+        Directory directory = restored.directory();
+        byte[] genesis = directory.genesis().encode();
+        OwnerOnly.createFolders(out);
+        for (int at = 0; at < nodes.size(); at++) {
+            NodeSpec node = nodes.get(at);
+            Bundle bundle = Bundle.create(ClusterFounder.bundleFolder(out, node.id()), cluster, genesis,
+                    directory.topology(), directory.position(), keys.get(at), node, settings.apply(machines.get(at)));
+            PrivateFiles.replace(bundle.seed(), restored.seed(node.id()).encode());
+        }
+        TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);
+        Path profile = ClusterFounder.adminProfile(out);
+        AuthorityFile.save(AuthorityFile.beside(profile), admin.cluster(), inForce);
+        // What the old profile knew of the directory may be from after the cut.
+        new Profile(admin.cluster(), ClusterFounder.seeds(nodes), inForce.stream().map(Authority::ca).toList(),
+                authority.issueClient(cluster), fresh == null ? admin.key() : fresh.text(directory.version()),
+                List.of(),
+                directory.topology().retirements(directory.version())).save(profile);
+        restored.publish(archived.catalog().store(), new SecureRandom());
+        return restored;
+    }
+
+    private Signer signer(Bundle.FirstKeys keys) {
+        return new Signer(cluster, keys.issued().keyCertificate(), keys.secrets().signing());
+    }
+}

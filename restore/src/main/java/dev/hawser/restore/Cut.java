@@ -1,0 +1,22 @@
+package dev.hawser.restore;
+
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one shard's archived history ends.
+ *
+ * @param certified null if the archive has nothing of the shard
+ * @param damage why more that the archive names cannot be had, or null
+ * @param signersRetired whether the certificate rests on keys or members that the directory has since retired
+ */
+public record Cut(int shard, Position end, @Nullable Certified certified, @Nullable String damage,
+        boolean signersRetired) {
+    public record Certified(ArchiveCertificate certificate, Base base) {}
+
+    public Base.Totals totals() {
+        return certified == null ? Base.Totals.NONE : certified.base.totals();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.hawser.restore;
+
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells an object that is damaged from a store that stumbled, since damage can cost a restore events. */
+final class Fetch {
+    private static final int TRIES = 3;
+    private static final int MAX_BYTES = 64 << 20;
+
+    private Fetch() {}
+
+    /** Whether the store answered, and the object is the trouble. */
+    static boolean isDamage(StoreException failure) {
+        return failure.kind() == StoreException.Kind.MISSING || failure.kind() == StoreException.Kind.WRONG;
+    }
+
+    static <T extends @Nullable Object> T patiently(Supplier<T> read) {
+        for (int tries = 1;; tries++) {
+            try {
+                return read.get();
+            } catch (StoreException failure) {
+                if (tries == TRIES) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** {@code check} decodes the object, and throws {@link MalformedException} unless it holds. */
+    static <T extends @Nullable Object> T checked(ObjectStore store, ObjectStore.Item item, Function<byte[], T> check) {
+        return patiently(() -> {
+            try {
+                WireReader.require(item.size() >= 0 && item.size() <= MAX_BYTES, "it is too large");
+                return check.apply(store.get(item.name(), 0, (int) item.size()));
+            } catch (MalformedException e) {
+                throw StoreException.wrong(item.name(), String.valueOf(e.getMessage()));
+            }
+        });
+    }
+}

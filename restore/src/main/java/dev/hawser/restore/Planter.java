@@ -1,0 +1,95 @@
+package dev.hawser.restore;
+
+import dev.hawser.archive.pages.PageCache;
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedLog;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreHost;
+import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.impl.LogStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+
+/** Writes a {@link Seed} to a store, with each shard's history from the archive. The store's work runs on this thread. */
+final class Planter {
+    private static final long BACKLOG_BYTES = 8 << 20;
+    /** Enough for the reader to fetch 4 MiB at a time. */
+    private static final long CACHE_BYTES = 32 << 20;
+
+    private final Hash cluster;
+    private final ObjectStore objects;
+    private final Queue<Runnable> storeTasks = new ArrayDeque<>();
+
+    Planter(Hash cluster, ObjectStore objects) {
+        this.cluster = cluster;
+        this.objects = objects;
+    }
+
+    /** Writes become durable in order, so a second try goes on from where each log ends. */
+    void plant(Seed seed, Disk disk, int node, StoreSettings settings) throws IOException {
+        Store store = LogStore.open(disk, cluster, node, settings,
+                new StoreHost(storeTasks::add, storeTasks::add, () -> {}));
+        try (store) {
+            Map<Integer, SavedReplica> saved = store.takeRecovered();
+            for (Seed.Replica replica : seed.replicas()) {
+                plant(replica, saved, store);
+            }
+            for (int next = store.directoryRecordCount(); next < seed.deltas().size(); next++) {
+                store.addDirectoryRecord(Restored.encode(seed.deltas().get(next)));
+            }
+        }
+        requireWell(store);
+    }
+
+    private void plant(Seed.Replica replica, Map<Integer, SavedReplica> saved, Store store) throws IOException {
+        int shard = replica.log().getFirst().shard();
+        SavedReplica before = saved.get(shard);
+        long next = before == null ? 1 : before.committed().index() + 1;
+        if (before == null) {
+            store.save(shard, HardState.FOUNDING);
+        }
+        if (replica.base() != null) {
+            Base base = replica.base().base();
+            PageReader pages = new PageReader(shard, new ShardObjects(objects, cluster, shard),
+                    new PageCache(CACHE_BYTES));
+            ArchivedLog log = new ArchivedLog(cluster, base, pages, pages);
+            while (next <= base.end().index()) {
+                long index = next;
+                next = commit(Fetch.patiently(() -> log.run(index)), store);
+            }
+        }
+        for (SealedBatch batch : replica.log()) {
+            next = batch.firstIndex() == next ? commit(batch, store) : next;
+        }
+    }
+
+    /** Returns the index after it. */
+    private long commit(SealedBatch batch, Store store) throws IOException {
+        store.append(batch);
+        store.commit(batch.shard(), batch.end().index());
+        if (store.backlogBytes() > BACKLOG_BYTES) {
+            store.flush();
+            while (store.backlogBytes() > 0 && !storeTasks.isEmpty()) {
+                storeTasks.remove().run();
+            }
+            requireWell(store);
+        }
+        return batch.end().index() + 1;
+    }
+
+    private static void requireWell(Store store) throws IOException {
+        if (store.health() != Store.Health.OK) {
+            throw new IOException(store.trouble());
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hawser.restore;
+
+import dev.hawser.api.Event;
+import dev.hawser.api.KeyRank;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.DirectoryPacks;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.BaseBuilder;
+import dev.hawser.archive.shard.Volume;
+import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.AuthorityKey;
+import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.crypto.SigningKey;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.log.Body;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.protocol.quorum.ElectionCertificate;
+import dev.hawser.protocol.quorum.Electorate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A made-up cluster of three nodes and two shards, whose keys the test holds, and what it has archived. */
+final class OldCluster {
+    static final List<Integer> NODES = List.of(1, 2, 3);
+
+    final SplittableRandom random = new SplittableRandom(1);
+    final MemoryStore memory = new MemoryStore();
+    final SigningKey authority = SigningKey.generate(random);
+    final Genesis genesis = Genesis.create(specs(1, NODES.size()), 2,
+            AuthorityKey.first(authority.publicKey(), new byte[0]), Id128.ZERO);
+    final Hash cluster = genesis.cluster();
+    final Directory directory = new Directory(genesis);
+    /** The epoch of the keys that sign. */
+    int keyEpoch = 1;
+
+    private final Catalog catalog = new Catalog(memory, 0);
+    private final DirectoryPacks packs = new DirectoryPacks(catalog);
+    private final NavigableMap<Long, byte[]> deltas = new TreeMap<>();
+    private final Map<List<Integer>, Signer> signers = new HashMap<>();
+
+    OldCluster() {
+        commit(control(Shards.DIRECTORY));
+        Id128 id = Id128.random(random);
+        order(id, new Change.RaiseLevel(Build.SECOND_LEVEL,
+                seals(Change.RaiseLevel.digest(cluster, id, Build.SECOND_LEVEL))));
+    }
+
+    static List<NodeSpec> specs(int first, int count) {
+        return IntStream.range(first, first + count)
+                .mapToObj(id -> new NodeSpec(id, "z" + id, "h:1" + id, "h:2" + id, "h:3" + id)).toList();
+    }
+
+    Signer signer(int node, int epoch) {
+        return signers.computeIfAbsent(List.of(node, epoch), _ -> {
+            SigningKey key = SigningKey.generate(random);
+            return new Signer(cluster,
+                    KeyCertificate.issue(cluster, authority, node, KeyRank.of(0, epoch), key.publicKey()), key);
+        });
+    }
+
+    private List<Seal> seals(Hash statement) {
+        return NODES.stream().filter(node -> !directory.topology().node(node).removed())
+                .map(node -> signer(node, keyEpoch).seal(statement)).toList();
+    }
+
+    void order(Change... changes) {
+        order(Id128.random(random), changes);
+    }
+
+    private void order(Id128 id, Change... changes) {
+        submit(new SignedCommand(id, "operator", 1, List.of(changes)).sign(cluster, 0, authority));
+    }
+
+    void submit(byte[] record) {
+        commit(new EventBatch(directory.version(), 1, new UnsequencedAppend(Id128.ZERO, "", "directory",
+                Id128.random(random), List.of(Event.binary("r" + directory.version(), "", record)))));
+    }
+
+    private void commit(Body body) {
+        Entry entry = after(directory.position(), Shards.DIRECTORY, body);
+        CheckpointBody checked = new CheckpointBody(Shards.DIRECTORY, entry.position(), 0);
+        Delta delta = new Delta(List.of(entry), new Checkpoint(checked, seals(checked.digest(cluster))));
+        if (!directory.apply(delta).advanced()) {
+            throw new AssertionError("the directory refuses " + body);
+        }
+        deltas.put(entry.index(), Restored.encode(delta));
+        packs.publish(genesis.encode(), deltas.navigableKeySet(), deltas::get, random);
+    }
+
+    private Entry after(Position last, int shard, Body body) {
+        return new Entry(cluster, shard, 1, last.index() + 1, last.hash(), body);
+    }
+
+    private ControlEntry control(int shard) {
+        Configuration founding = Configuration.founding(genesis.voters(shard));
+        return new ControlEntry(
+                founding.withMembers(founding.members().stream()
+                        .map(each -> new Configuration.Member(each.node(), 1, KeyRank.of(0, keyEpoch))).toList()),
+                directory.version(), new ElectionCertificate(
+                        new Ballot(shard, 1, false, 1, 1, Position.origin(cluster, shard), new Electorate(0, 0)),
+                        List.of()));
+    }
+
+    /** Archives so many volumes after a base, or from the start, each of a control entry and an event. */
+    List<Base> archive(int shard, Base from, int volumes) {
+        ShardObjects objects = new ShardObjects(memory, cluster, shard);
+        List<Base> bases = new ArrayList<>();
+        for (Base previous = from; bases.size() < volumes; previous = bases.getLast()) {
+            Entry control = after(previous == null ? Position.origin(cluster, shard) : previous.end(), shard,
+                    control(shard));
+            Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, 5,
+                    new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
+                            List.of(Event.binary("e" + control.index(), "", new byte[9])))));
+            Volume volume = new Volume(1024);
+            for (Entry entry : List.of(control, event)) {
+                volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
+            }
+            long attempt = random.nextLong();
+            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt, volume.upload(objects, attempt),
+                    (_, _) -> true);
+            Base base = null;
+            while (base == null) {
+                base = builder.step();
+            }
+            ArchiveStatement statement = new ArchiveStatement(shard, 0, base.previous(), base.end(), base.digest());
+            catalog.put(new ArchiveCertificate(statement, seals(statement.digest(cluster))), random);
+            bases.add(base);
+        }
+        return bases;
+    }
+}

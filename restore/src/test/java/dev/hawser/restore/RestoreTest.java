@@ -1,0 +1,219 @@
+package dev.hawser.restore;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.KeyRank;
+import dev.hawser.api.Retirements;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.wire.MalformedException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+class RestoreTest {
+    private final OldCluster old = new OldCluster();
+    private final FaultyStore store = new FaultyStore(old.memory, old.random, _ -> {});
+
+    private ArchivedDirectory directory() {
+        return EraChoice.read(store, old.cluster, null);
+    }
+
+    private CutFinder finder(boolean readsVolumes) {
+        return new CutFinder(directory(), Retirements.NONE, readsVolumes, _ -> {});
+    }
+
+    private String volumeOf(Base base) {
+        return new ShardObjects(store, old.cluster, base.shard()).name(new ObjectId(base.attempt(), 0));
+    }
+
+    private String newestCertificate() {
+        return new Catalog(store, 0).certificates(0).findFirst().orElseThrow().name();
+    }
+
+    private Restored restore(ArchivedDirectory archived, int nodes) {
+        EraFounder founder = new EraFounder(archived, 0, old.authority, old.random);
+        CutFinder finder = new CutFinder(archived, Retirements.NONE, true, _ -> {});
+        Restored restored = founder.found(OldCluster.specs(founder.firstNodeId(), nodes),
+                node -> old.signer(node, founder.keyEpoch()), List.of(finder.find(0), finder.find(1)),
+                List.of(new Change.SetArchive(ArchiveLocation.folder("/archive"))),
+                "operator", 2);
+        restored.publish(store, old.random);
+        return restored;
+    }
+
+    private static void assertRefused(String saying, Executable call) {
+        String message = assertThrows(RestoreException.class, call).getMessage();
+        assertTrue(message.contains(saying), message);
+    }
+
+    /** https://github.com/minio/minio/pull/16504: a listing ended early, as if it were complete. */
+    @Test
+    void shortPagesHideNothingAGapIsRefusedAndAProofExposesAHiddenEnd() {
+        List<Base> bases = old.archive(0, null, 40);
+        IntStream.range(0, 1100).forEach(i -> old.order(new Change.Remark("order " + i)));
+        store.set(Fault.SHORT_LISTING, 1);
+        assertTrue(directory().catalog().directory().size() > 1000);
+        assertEquals(old.directory.position(), directory().directory().position());
+        CutFinder finder = finder(true);
+        Cut whole = finder.find(0);
+        assertEquals(bases.getLast().end(), whole.end());
+        assertNull(whole.damage());
+
+        store.hide(volumeOf(bases.get(20))::equals);
+        Cut beforeTheGap = finder.find(0);
+        assertEquals(bases.get(19).end(), beforeTheGap.end());
+        assertTrue(beforeTheGap.damage().contains(volumeOf(bases.get(20))), beforeTheGap.damage());
+
+        store.hide(newestCertificate()::equals);
+        Cut shortened = finder.find(0);
+        assertNull(shortened.damage());
+        assertTrue(finder.holds(shortened, bases.get(38).end()));
+        assertFalse(finder.holds(shortened, bases.getLast().end()));
+    }
+
+    @Test
+    void aQuickRestoreKeepsWhatFollowsOldDamage() {
+        List<Base> bases = old.archive(0, null, 5);
+        store.hide(volumeOf(bases.get(1))::equals);
+        assertEquals(bases.getLast().end(), finder(false).find(0).end());
+    }
+
+    @Test
+    void aStoreThatIsDownIsNotDamageAndOneThatStumblesCostsNothing() {
+        List<Base> bases = old.archive(0, null, 30);
+        CutFinder finder = finder(true);
+        store.set(Fault.BAD_READ, 0.01).set(Fault.MISSING, 0.01);
+        assertEquals(bases.getLast().end(), finder.find(0).end());
+        assertTrue(store.count(Fault.BAD_READ) + store.count(Fault.MISSING) > 0);
+        store.set(Fault.DOWN, 1);
+        assertThrows(StoreException.class, () -> finder.find(0));
+    }
+
+    @Test
+    void aChangedCertificateIsDamageUnlessASoundCopyIsBesideIt() {
+        List<Base> bases = old.archive(0, null, 2);
+        Cut.Certified newest = finder(true).find(0).certified();
+        byte[] stored = old.memory.objects().get(newestCertificate());
+        stored[stored.length - 5] ^= 1;
+        Cut older = finder(true).find(0);
+        assertEquals(bases.getFirst().end(), older.end());
+        assertNotNull(older.damage());
+
+        new Catalog(store, 0).put(newest.certificate(), old.random);
+        assertEquals(bases.getLast().end(), finder(true).find(0).end());
+        assertNull(finder(true).find(0).damage());
+    }
+
+    @Test
+    void aGapInTheDirectoryIsDamageAndSoIsAShardThatIsAheadOfIt() {
+        old.order(new Change.Remark("a"));
+        old.order(new Change.Remark("b"));
+        old.archive(0, null, 1);
+        store.hide(name -> name.contains("/directory/0000000000000003"));
+        assertEquals(2, directory().directory().version());
+        assertTrue(directory().damage().contains("gap after version 2"));
+
+        store.hide(name -> name.contains("/directory/0000000000000004"));
+        assertNull(directory().damage());
+        assertTrue(finder(true).find(0).damage().contains("needs version 4"));
+    }
+
+    @Test
+    void retiredKeysCannotOutgrowWhatKeysInForceHaveSigned() {
+        Base shared = old.archive(0, null, 1).getLast();
+        old.order(OldCluster.NODES.stream().map(node -> new Change.RetireKeys(node, KeyRank.of(0, 2)))
+                .toArray(Change[]::new));
+        assertTrue(finder(true).find(0).signersRetired());
+
+        old.keyEpoch = 2;
+        Base honest = old.archive(0, shared, 1).getLast();
+        old.keyEpoch = 1;
+        old.archive(0, shared, 3);
+        old.archive(0, honest, 1);
+        Cut cut = finder(true).find(0);
+        assertEquals(honest.end(), cut.end());
+        assertTrue(cut.damage().contains("retired keys"), cut.damage());
+    }
+
+    @Test
+    void anEraRetiresEveryOldKeyAndCanItselfBeRestored() {
+        Base last = old.archive(0, null, 3).getLast();
+        Directory first = restore(directory(), 5).directory();
+        assertEquals(List.of(4, 5, 6, 7, 8), first.topology().members().stream().map(NodeEntry::id).toList());
+        // The last is a node that the archive never heard of.
+        IntStream.of(1, 3, 4, 9).forEach(node -> assertTrue(first.isRetired(node, KeyRank.of(0, 9))));
+        assertEquals(5, first.voters(0, first.settledGeneration(0)).size());
+
+        Directory second = restore(directory(), 1).directory();
+        assertEquals(2, EraChoice.number(second.eras().term()));
+        assertEquals(last.end().index(), second.eras().all().getLast().cut(0).index());
+        assertNull(second.eras().loser(0, 1, last.end().index()));
+        assertNotNull(second.eras().loser(0, first.eras().term(), last.end().index() + 1));
+        assertNull(second.eras().loser(0, second.eras().term(), last.end().index() + 1));
+
+        store.hide(name -> name.contains(folderOf(second) + "/certificates/"));
+        assertRefused("no longer proves that much", () -> finder(true).find(0));
+    }
+
+    private String folderOf(Directory directory) {
+        return new Catalog(store, directory.eras().term()).name();
+    }
+
+    @Test
+    void aDrillDoesNotPassForTheClusterThatWentOn() {
+        Base atTheDrill = old.archive(0, null, 1).getLast();
+        restore(directory(), 3);
+        Base later = old.archive(0, atTheDrill, 1).getLast();
+        assertRefused("two histories", this::directory);
+
+        Restored real = restore(EraChoice.read(store, old.cluster, 0), 3);
+        assertEquals(later.end(), real.cuts().getFirst().end());
+        assertEquals(2, EraChoice.number(real.directory().eras().term()));
+        assertRefused("two histories", this::directory);
+    }
+
+    @Test
+    void theOldClusterRefusesAnErasOrder() {
+        Restored drill = restore(directory(), 3);
+        EventBatch order = (EventBatch) drill.directoryLog().getLast().first().body();
+        old.order(new Change.Remark("so that the order has the index that it was made for"));
+        old.submit(order.unsequenced().events().getFirst().data());
+        assertTrue(old.directory.audit().getLast().refusal().contains("only in the cluster that was restored"));
+        assertEquals(3, old.directory.topology().members().size());
+    }
+
+    @Test
+    void aDirectoryThatRemovedItsOwnMajorityIsRestoredFromBeforeThat() {
+        old.order(Change.RemoveNode.byForce(1), Change.RemoveNode.byForce(2));
+        Directory restored = restore(directory(), 3).directory();
+        assertEquals(List.of(4, 5, 6),
+                restored.topology().placement(Shards.DIRECTORY).current().stream().sorted().toList());
+    }
+
+    @Test
+    void aSeedThatWasChangedOnItsWayIsRefused() {
+        old.archive(0, null, 1);
+        byte[] seed = restore(directory(), 3).seed(4).encode();
+        assertEquals(3, Seed.decode(old.cluster, seed).replicas().size());
+        seed[seed.length / 2] ^= 1;
+        assertThrows(MalformedException.class, () -> Seed.decode(old.cluster, seed));
+    }
+}
