@@ -1,15 +1,18 @@
 package dev.hawser.proof;
 
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.storage.StoredBase;
 import java.util.List;
 
 /** Checks one shard's runs from its first entry on, as a follower would have when they were sent. */
@@ -23,6 +26,8 @@ final class ChainAudit {
     private int leader;
     /** The last index under the seal of a key that the trust root does not know to be retired. */
     private long confirmed;
+    /** The end of its base, or 0. */
+    private long certified;
 
     ChainAudit(Membership membership, Proofs proofs, Signers signers, int shard) {
         this.signers = signers;
@@ -41,7 +46,33 @@ final class ChainAudit {
         return last;
     }
 
+    /** For a trimmed replica. A majority's certificate then stands for all that the base covers. */
+    void startFrom(StoredBase stored) {
+        Base base = stored.base();
+        ArchiveCertificate certificate = stored.certificate();
+        require(proofs.check(certificate) == null && certificate.statement().shard() == shard
+                && certificate.statement().base().equals(base.digest()), base.end().index(),
+                "no majority certified the base that its log starts from");
+        ControlEntry control = (ControlEntry) base.control().body();
+        last = base.end();
+        certified = last.index();
+        configuration = control.configuration();
+        leader = control.proof().ballot().candidate();
+        confirmed = certificate.seals().stream().anyMatch(signers::isRetired) ? 0 : certified;
+    }
+
+    /** The scan gives only runs that link, so the base's end vouches for those before it. */
     void accept(SealedBatch batch) {
+        if (batch.firstIndex() <= certified && certified <= batch.last().index()) {
+            require(batch.from(certified).first().position().equals(last), certified,
+                    "it is not the entry that was archived");
+        }
+        if (batch.last().index() > certified) {
+            check(batch.firstIndex() <= certified ? batch.from(certified + 1) : batch);
+        }
+    }
+
+    private void check(SealedBatch batch) {
         Position before = last;
         for (Entry entry : batch.entries()) {
             require(entry.shard() == shard && entry.follows(last) && entry.term() == batch.first().term(),

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.trust.ProofException;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.recovery.FolderScan;
 import dev.hawser.wire.MalformedException;
@@ -62,6 +63,12 @@ public final class FolderAudit {
                     "its log is from cluster " + scan.cluster());
             scan.directoryRecords().forEach(
                     note -> audit.deltas.accept(WireReader.whole(note, in -> Delta.read(genesis.cluster(), in))));
+            for (int shard : scan.shards()) {
+                StoredBase base = scan.base(shard);
+                if (base != null) {
+                    audit.chain(shard).startFrom(base);
+                }
+            }
             List<FolderScan.Damage> damage = scan.damage().stream().filter(each -> !each.known()).toList();
             try {
                 scan.forEachBatch(Math.min(Runtime.getRuntime().availableProcessors(), MOST_LANES), (batch, _) -> {
@@ -108,8 +115,12 @@ public final class FolderAudit {
                 + ", fail their checksum";
     }
 
+    private ChainAudit chain(int shard) {
+        return chains.computeIfAbsent(shard, _ -> new ChainAudit(directory, proofs, signers, shard));
+    }
+
     private void accept(SealedBatch batch) {
-        chains.computeIfAbsent(batch.shard(), shard -> new ChainAudit(directory, proofs, signers, shard)).accept(batch);
+        chain(batch.shard()).accept(batch);
         for (Entry entry : batch.entries()) {
             entries.increment();
             if (entry.shard() != Shards.DIRECTORY && entry.body() instanceof EventBatch eventBatch) {

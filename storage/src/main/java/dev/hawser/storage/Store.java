@@ -75,6 +75,15 @@ public interface Store extends StoreReads, AutoCloseable {
      */
     void commit(int shard, long index);
 
+    /**
+     * Gives a replica a base. If it has committed the base's end, it gives up its entries through
+     * {@link StoredBase#trimmed}, which ends a run. Otherwise it gives up all, and its log goes on from that end. The
+     * base's heads must be {@link Trims#keep kept} already.
+     */
+    void rebase(StoredBase base);
+
+    Trims trims();
+
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);
 

@@ -93,7 +93,8 @@ class MendingTest {
     @ValueSource(booleans = {true, false})
     void aFlippedBitInAnyKindOfRecordIsMendedForGood(boolean running) throws IOException {
         List<Stored> records = records();
-        assertEquals(EnumSet.allOf(LogRecord.Kind.class),
+        // A base needs a trimmed log, so TrimTest damages that kind.
+        assertEquals(EnumSet.complementOf(EnumSet.of(LogRecord.Kind.BASE)),
                 records.stream().map(Stored::kind).collect(Collectors.toSet()));
         int turn = 0;
         for (Stored record : records) {

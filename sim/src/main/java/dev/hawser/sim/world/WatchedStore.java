@@ -14,6 +14,8 @@ import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Pacer;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,8 @@ public final class WatchedStore implements Store {
         /** How much of the log a crash must not take away. */
         public int synced;
         public int committed;
+        /** The log also lists what has been trimmed: this many entries. */
+        public int trimmed;
         public HardState syncedHardState = HardState.BLANK;
         private int cuts;
     }
@@ -69,6 +73,7 @@ public final class WatchedStore implements Store {
         shadow.synced = shadow.log.size();
         shadow.committed = (int) saved.committed().index();
         shadow.syncedHardState = saved.hardState();
+        shadow.trimmed = (int) store.trims().trimmed(shard);
     }
 
     /** By shard. */
@@ -166,6 +171,28 @@ public final class WatchedStore implements Store {
         world.history.commit(boot, shadow.log, (int) index);
         shadow.committed = (int) index;
         store.commit(shard, index);
+    }
+
+    @Override
+    public void rebase(StoredBase base) {
+        world.tell(watcher -> watcher.rebasing(boot, base));
+        Shadow shadow = shadow(base.base().shard());
+        if (shadow.committed < base.base().end().index()) {
+            shadow.log.clear();
+            for (History.Fact fact = world.history.fact(base.base().end().hash()); fact != null; fact = fact.before) {
+                fact.syncedBy.set(boot.node());
+                shadow.log.addFirst(fact);
+            }
+            shadow.synced = shadow.log.size();
+            shadow.cuts++;
+        }
+        shadow.trimmed = (int) base.trimmed().index();
+        store.rebase(base);
+    }
+
+    @Override
+    public Trims trims() {
+        return store.trims();
     }
 
     @Override

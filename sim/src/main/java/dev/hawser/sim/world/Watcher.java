@@ -6,6 +6,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.transport.Identity;
 
 /** Sees what happens in a simulation, as it happens. */
@@ -60,4 +61,7 @@ public interface Watcher {
 
     /** Faults have ended and the cluster has converged. */
     default void finished() {}
+
+    /** A replica is about to trim its log, or to start it from a base. */
+    default void rebasing(Boot boot, StoredBase base) {}
 }

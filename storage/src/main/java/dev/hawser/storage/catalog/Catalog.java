@@ -4,14 +4,13 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.index.LiveRows;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas and notes that the log holds. New writes and replayed ones change it through the same methods. */
@@ -24,15 +23,15 @@ public final class Catalog {
             GarbageEstimator.Image garbageEstimator) {
         public static Image empty(StoreSettings settings) {
             return new Image(0, 1, List.of(), List.of(),
-                    new GarbageEstimator.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, new int[0]));
+                    new GarbageEstimator.Image(settings.segmentBytes() / SAMPLES_PER_SEGMENT, 0, new int[0]));
         }
 
-        /** False only for incarnations that had been dropped by then. */
-        IntPredicate mayBeLive() {
-            BitSet live = new BitSet();
-            replicas.forEach(replica -> live.set(replica.incarnation()));
-            int next = nextIncarnation;
-            return incarnation -> incarnation >= next || live.get(incarnation);
+        /** Spares all but what had been dropped or trimmed by then. */
+        LiveRows liveRows() {
+            LiveRows live = new LiveRows(nextIncarnation);
+            replicas.forEach(
+                    replica -> live.add(replica.incarnation(), replica.start().trimmed(), replica.start().address()));
+            return live;
         }
 
         void write(WireWriter out) {

@@ -5,7 +5,7 @@ import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Estimates how much of each segment is dead. At even steps along the log it notes which replica wrote the next run,
@@ -17,34 +17,37 @@ public final class GarbageEstimator {
     /** The sample's space has been given back. */
     private static final int RECLAIMED = 0;
 
-    /** {@code owners} holds an incarnation for each sample, or one of the two marks. */
-    record Image(long stepBytes, int[] owners) {
+    /** {@code owners} holds an incarnation or one of the two marks for each sample from {@code first} on. */
+    record Image(long stepBytes, int first, int[] owners) {
         void write(WireWriter out) {
-            out.number(stepBytes).number(owners.length);
+            out.number(stepBytes).number(first).number(owners.length);
             for (int owner : owners) {
                 out.number(owner + 1L);
             }
         }
 
         static Image read(WireReader in) {
-            Image image = new Image(in.number(), new int[in.smallNumber()]);
+            Image image = new Image(in.number(), in.smallNumber(), new int[in.smallNumber()]);
             Arrays.setAll(image.owners, _ -> in.smallNumber() - 1);
             return image;
         }
     }
 
     private final long stepBytes;
+    /** All before this sample are reclaimed, and forgotten, so a log that is trimmed needs no more as it ages. */
+    private int first;
     private int[] owners;
     private int count;
 
     GarbageEstimator(Image image) {
         stepBytes = image.stepBytes;
         owners = image.owners.clone();
-        count = owners.length;
+        first = image.first;
+        count = first + owners.length;
     }
 
     synchronized Image image() {
-        return new Image(stepBytes, Arrays.copyOf(owners, count));
+        return new Image(stepBytes, first, Arrays.copyOf(owners, count - first));
     }
 
     synchronized int count() {
@@ -54,33 +57,67 @@ public final class GarbageEstimator {
     /** Gives an owner all free samples below an address, and returns the new count. */
     public synchronized int claim(long end, int owner) {
         while (count * stepBytes < end) {
-            if (count == owners.length) {
-                owners = Arrays.copyOf(owners, 2 * count + 16);
+            if (count - first == owners.length) {
+                owners = Arrays.copyOf(owners, 2 * owners.length + 16);
             }
-            owners[count++] = owner;
+            owners[count++ - first] = owner;
         }
         return count;
     }
 
     synchronized void replaced(StoredReplica.Pending pending) {
-        Arrays.fill(owners, pending.firstSample(), pending.endSample(), REPLACED);
+        Arrays.fill(owners, Math.max(0, pending.firstSample() - first), Math.max(0, pending.endSample() - first),
+                REPLACED);
     }
 
-    /** The dead samples in a range of addresses if they are at least half of it, and otherwise none. */
-    public synchronized List<Integer> mostlyDead(long from, long to, Set<Integer> liveIncarnations) {
+    /**
+     * The samples in a range of addresses, but for those whose space has been given back.
+     *
+     * @param trimmed whether any of the dead ones was trimmed
+     */
+    public record Census(List<Integer> dead, int live, boolean trimmed) {}
+
+    /** {@code firstAddresses} says where each live incarnation's log begins. */
+    public synchronized Census census(long from, long to, Map<Integer, Long> firstAddresses) {
         List<Integer> dead = new ArrayList<>();
         int live = 0;
-        for (int sample = (int) Math.ceilDiv(from, stepBytes); sample < count && sample * stepBytes < to; sample++) {
-            if (liveIncarnations.contains(owners[sample])) {
+        boolean trimmed = false;
+        for (int sample = firstFrom(from); sample < count && sample * stepBytes < to; sample++) {
+            Long firstAddress = firstAddresses.get(owners[sample - first]);
+            if (firstAddress != null && sample * stepBytes >= firstAddress) {
                 live++;
-            } else if (owners[sample] != RECLAIMED) {
+            } else if (owners[sample - first] != RECLAIMED) {
                 dead.add(sample);
+                trimmed |= firstAddress != null;
             }
         }
-        return dead.size() >= live ? dead : List.of();
+        return new Census(dead, live, trimmed);
+    }
+
+    private int firstFrom(long address) {
+        return Math.max(first, (int) Math.ceilDiv(address, stepBytes));
     }
 
     public synchronized void reclaimed(List<Integer> samples) {
-        samples.forEach(sample -> owners[sample] = RECLAIMED);
+        samples.stream().filter(sample -> sample >= first).forEach(sample -> owners[sample - first] = RECLAIMED);
+    }
+
+    public boolean isReclaimed(long from, long to) {
+        return census(from, to, Map.of()).dead().isEmpty();
+    }
+
+    /** So little is left below an address that it needs no watching. */
+    public synchronized void forgetBelow(long address) {
+        int next = Math.min(count, firstFrom(address));
+        owners = Arrays.copyOfRange(owners, next - first, count - first);
+        first = next;
+    }
+
+    /** Has the range written again once this replica is trimmed past it, though no sample fell on its entries. */
+    public synchronized void watch(long from, long to, int incarnation) {
+        int sample = firstFrom(from);
+        if (sample < count && sample * stepBytes < to && owners[sample - first] == RECLAIMED) {
+            owners[sample - first] = incarnation;
+        }
     }
 }

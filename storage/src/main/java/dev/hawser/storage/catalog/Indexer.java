@@ -6,6 +6,7 @@ import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexFiles;
+import dev.hawser.storage.index.LiveRows;
 import dev.hawser.storage.index.Memtable;
 import dev.hawser.storage.index.TableLayout;
 import dev.hawser.storage.log.LogFiles;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the index's files and the snapshot in step with the log. The recorder hands over; one task does the I/O. */
@@ -30,7 +30,7 @@ public final class Indexer {
     private Catalog.@Nullable Image covered;
     private boolean manifestIsStale;
     private List<TableLayout> manifestTables = List.of();
-    private IntPredicate mayBeLive = _ -> true;
+    private LiveRows liveRows = new LiveRows(0);
     private volatile long manifestAddress;
     private volatile boolean writing;
 
@@ -49,7 +49,7 @@ public final class Indexer {
 
     private void adopt(Manifest manifest) {
         manifestTables = manifest.tables();
-        mayBeLive = manifest.catalog().mayBeLive();
+        liveRows = manifest.catalog().liveRows();
         manifestAddress = manifest.catalog().address();
     }
 
@@ -98,7 +98,7 @@ public final class Indexer {
 
     /** Returns whether it did anything. */
     public boolean mergeStep() throws IOException {
-        if (!files.planMerges(mayBeLive)) {
+        if (!files.planMerges(liveRows)) {
             return false;
         }
         if (files.stepMerge()) {

@@ -3,9 +3,12 @@ package dev.hawser.storage.catalog;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.Location;
@@ -33,22 +36,36 @@ public final class StoredReplica {
     }
 
     /**
+     * Where a replica's log begins.
+     *
+     * @param trimmed the last index that it has given up
+     * @param address no record of a later entry is below it, and none of an earlier one is above
+     * @param baseAt the address of its base's record
+     */
+    public record Start(long trimmed, long address, long baseAt) {
+        static final Start ORIGIN = new Start(0, NOWHERE, NOWHERE);
+    }
+
+    /**
      * A replica at one moment. The addresses are those of its last committed run, its newest committed control entry,
      * and its promise.
      *
      * @param lostData whether the log was found damaged after that promise was saved
+     * @param start where its log begins
      */
     public record Image(int shard, int incarnation, Position committed, long committedAt, long controlAt,
             long hardStateAt,
-            boolean lostData, List<Pending> tail) {
+            boolean lostData, List<Pending> tail, Start start) {
         void write(WireWriter out) {
             committed.write(Shards.write(shard, out).number(incarnation)).number(committedAt).number(controlAt)
                     .number(hardStateAt).bool(lostData).list(tail, Pending::write);
+            out.number(start.trimmed).number(start.address).number(start.baseAt);
         }
 
         static Image read(WireReader in) {
             return new Image(Shards.read(in), in.smallNumber(), Position.read(in), in.number(), in.number(),
-                    in.number(), in.bool(), in.list(Integer.MAX_VALUE, Pending::read));
+                    in.number(), in.bool(), in.list(Integer.MAX_VALUE, Pending::read),
+                    new Start(in.number(), in.number(), in.number()));
         }
     }
 
@@ -61,8 +78,11 @@ public final class StoredReplica {
     private final long[] committedHash = new long[MerkleTree.WORDS];
     private long committedAt;
     private long controlAt;
-    private long hardStateAt;
+    private volatile long hardStateAt;
     private boolean lostData;
+    private volatile Start start;
+    /** Set before {@link #start}, so whoever misses an entry finds a base that covers it. Null during a replay. */
+    private volatile @Nullable StoredBase base;
     /** The highest commit that the log records. */
     public long loggedCommit;
     public long commitAtLastTick;
@@ -78,18 +98,20 @@ public final class StoredReplica {
         controlAt = image.controlAt;
         hardStateAt = image.hardStateAt;
         lostData = image.lostData;
+        start = image.start;
         image.tail.forEach(tail::add);
     }
 
     static StoredReplica empty(Hash cluster, int shard, int incarnation, RunMemory memory) {
         return new StoredReplica(
                 new Image(shard, incarnation, Position.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
-                        false, List.of()),
+                        false, List.of(), Start.ORIGIN),
                 memory);
     }
 
     public Image image() {
-        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, tail.toList());
+        return new Image(shard, incarnation, committed(), committedAt, controlAt, hardStateAt, lostData, tail.toList(),
+                start);
     }
 
     public synchronized Position committed() {
@@ -105,6 +127,63 @@ public final class StoredReplica {
         committedIndex = position.index();
         committedTerm = position.term();
         position.hash().copyTo(committedHash, 0);
+    }
+
+    public Start start() {
+        return start;
+    }
+
+    public long trimmedIndex() {
+        return start.trimmed;
+    }
+
+    public @Nullable StoredBase base() {
+        return base;
+    }
+
+    /** An index that a lookup has just given, or 0 if it is trimmed: its row lasts only until some merge. */
+    public long unlessTrimmed(long index) {
+        return index > start.trimmed ? index : 0;
+    }
+
+    public Store.Head head(Id128 stream, Index index) {
+        Store.Head head = index.head(incarnation, stream);
+        return head.index() == 0 || unlessTrimmed(head.index()) != 0 ? head : new Store.Head(0, 0);
+    }
+
+    /** Takes the base whose record is at this address. See {@link Store#rebase}. */
+    public void rebase(StoredBase stored, long address, Index index) {
+        if (committedIndex < stored.base().end().index()) {
+            base = stored.trimmingAll();
+            startAt(stored.base().end(), new Start(stored.base().end().index(), address, address));
+        } else {
+            Location first = locate(stored.trimmed().index() + 1, index);
+            base = stored;
+            start = new Start(stored.trimmed().index(), first == null ? address : first.address(), address);
+        }
+    }
+
+    /** For a replay that knows of a base, and has yet to come to its record. */
+    public void startAt(Position trimmed) {
+        startAt(trimmed, new Start(trimmed.index(), NOWHERE, NOWHERE));
+    }
+
+    private synchronized void startAt(Position position, Start next) {
+        forgetTail();
+        start = next;
+        setCommitted(position);
+        loggedCommit = position.index();
+        committedAt = NOWHERE;
+        controlAt = NOWHERE;
+    }
+
+    /** At the end of a replay, with what the record at {@link Start#baseAt} holds. */
+    public void loaded(StoredBase stored) {
+        base = stored.trimmed().index() == start.trimmed ? stored : stored.trimmingAll();
+    }
+
+    public long hardStateAt() {
+        return hardStateAt;
     }
 
     public void savedHardState(long address) {
@@ -195,7 +274,7 @@ public final class StoredReplica {
                 return batch == null ? null : batch.location(index);
             }
         }
-        return index < 1 ? null : committedEntries.locate(incarnation, index);
+        return index <= start.trimmed ? null : committedEntries.locate(incarnation, index);
     }
 
     public synchronized long lastIndex() {

@@ -16,6 +16,8 @@ import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreReads;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
@@ -48,6 +50,7 @@ public final class LogStore implements Store {
     private final StoreReader reader;
     private final RunReader runs;
     private final RecordWriter recordWriter;
+    private final Trims trims;
     private final Runnable onProgress;
     private volatile long synced;
     private @Nullable Map<Integer, SavedReplica> recovered;
@@ -67,6 +70,7 @@ public final class LogStore implements Store {
                 address -> background.mender.found(address, address + 1));
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, settings);
+        trims = new LogTrims(disk, files, log, catalog, reader);
         synced = log.synced();
         recordWriter.open(recovery);
     }
@@ -143,6 +147,16 @@ public final class LogStore implements Store {
     @Override
     public void commit(int shard, long index) {
         recordWriter.commit(shard, index);
+    }
+
+    @Override
+    public void rebase(StoredBase base) {
+        recordWriter.rebase(base);
+    }
+
+    @Override
+    public Trims trims() {
+        return trims;
     }
 
     @Override

@@ -25,7 +25,7 @@ record MemoryReader(Catalog catalog, Index index, LogReader log) implements Stor
 
     @Override
     public Store.Head head(int shard, Id128 streamKey) {
-        Store.Head head = index.inMemory().head(replica(shard).incarnation, streamKey);
+        Store.Head head = replica(shard).head(streamKey, index.inMemory());
         require(head.index() != 0);
         return head;
     }

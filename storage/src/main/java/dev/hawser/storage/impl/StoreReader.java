@@ -93,15 +93,16 @@ final class StoreReader {
     }
 
     Store.Head head(int shard, Id128 stream) {
-        return ask(shard, new Store.Head(0, 0), replica -> index.head(replica.incarnation, stream));
+        return ask(shard, new Store.Head(0, 0), replica -> replica.head(stream, index));
     }
 
     long findVersion(int shard, Id128 stream, long version) {
-        return ask(shard, 0L, replica -> index.findVersion(replica.incarnation, stream, version));
+        return ask(shard, 0L,
+                replica -> replica.unlessTrimmed(index.findVersion(replica.incarnation, stream, version)));
     }
 
     long findEvent(int shard, Id128 event) {
-        return ask(shard, 0L, replica -> index.findEvent(replica.incarnation, event));
+        return ask(shard, 0L, replica -> replica.unlessTrimmed(index.findEvent(replica.incarnation, event)));
     }
 
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {

@@ -5,6 +5,7 @@ import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes memtables to files, and merges files of one level into one of the next. One thread at a time. */
 public final class IndexFiles {
+    /** The key of the merge that only gives space back. */
+    private static final int PURGE = Integer.MAX_VALUE;
+    private static final int PURGE_SAMPLES = 32;
+
     private record Merge(List<IndexTable> inputs, TableBuilder builder) {}
 
     private final Disk disk;
@@ -32,6 +36,8 @@ public final class IndexFiles {
     private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
     private @Nullable TableBuilder writing;
     private long nextId;
+    /** By these, no file is mostly dead. */
+    private @Nullable LiveRows purgedFor;
 
     public IndexFiles(Disk disk, DiskState state, Index index, long secret, StoreSettings settings) {
         this.disk = disk;
@@ -109,21 +115,57 @@ public final class IndexFiles {
     }
 
     /** Starts the merges that are due and have room, and returns whether any is under way. */
-    public boolean planMerges(IntPredicate isLive) throws IOException {
+    public boolean planMerges(LiveRows live) throws IOException {
         List<IndexTable> tables = index.tables();
         for (int end = tables.size(); end >= mergeWidth; end--) {
             // Merging only a level's oldest tables keeps each level together, and the levels in order of age.
             int level = tables.get(end - 1).layout.level();
             List<IndexTable> inputs = tables.subList(end - mergeWidth, end);
             boolean areOldest = end == tables.size() || tables.get(end).layout.level() > level;
-            if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)
-                    && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
-                merges.put(level, new Merge(inputs, start(level + 1,
-                        section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),
-                        section -> new MergedRows(section, inputs, isLive))));
+            if (areOldest && inputs.getFirst().layout.level() == level && !merges.containsKey(level)) {
+                begin(level, inputs, level + 1, live);
             }
         }
+        if (live.isAnyTrimmed() && !live.equals(purgedFor) && !merges.containsKey(PURGE)) {
+            planPurge(tables, live);
+        }
         return !merges.isEmpty();
+    }
+
+    /** An old file may wait for ever for seven more of its level, so one that is mostly trimmed is written again alone. */
+    private void planPurge(List<IndexTable> tables, LiveRows live) throws IOException {
+        for (int at = tables.size() - 1; at >= 0 && !merges.containsKey(PURGE); at--) {
+            IndexTable table = tables.get(at);
+            if (isMostlyDead(table.section(Section.SLOTS), live)) {
+                // What is left of the files before it goes along, so that they do not pile up.
+                boolean joins = at + 1 < tables.size()
+                        && tables.get(at + 1).section(Section.SLOTS).rows() <= table.section(Section.SLOTS).rows();
+                List<IndexTable> inputs = tables.subList(at, joins ? at + 2 : at + 1);
+                begin(PURGE, inputs, inputs.getLast().layout.level(), live);
+            }
+        }
+        purgedFor = merges.containsKey(PURGE) ? null : live;
+    }
+
+    private static boolean isMostlyDead(TableSection slots, LiveRows live) {
+        long[] group = new long[TableLayout.GROUP_ROWS * Section.SLOTS.words];
+        int dead = 0;
+        for (int sample = 0; sample < PURGE_SAMPLES && slots.rows() > 0; sample++) {
+            long row = slots.rows() * sample / PURGE_SAMPLES;
+            int place = (int) (row % TableLayout.GROUP_ROWS);
+            slots.readInOrder(row - place, group);
+            dead += live.test(Section.SLOTS, group, place * Section.SLOTS.words) ? 0 : 1;
+        }
+        return 4 * dead >= 3 * PURGE_SAMPLES;
+    }
+
+    private void begin(int key, List<IndexTable> inputs, int level, LiveRows live) throws IOException {
+        if (merges.values().stream().allMatch(merge -> Collections.disjoint(merge.inputs, inputs))
+                && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
+            merges.put(key, new Merge(inputs,
+                    start(level, section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),
+                            section -> new MergedRows(section, inputs, live))));
+        }
     }
 
     /** Whether a level has filled again while it waits to be merged. Each file that is left slows every lookup. */

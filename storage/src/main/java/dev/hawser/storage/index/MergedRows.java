@@ -2,14 +2,13 @@ package dev.hawser.storage.index;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.IntPredicate;
 
-/** One section of several tables, in order, without the rows of dropped replicas. */
+/** One section of several tables, in order, without the rows of dropped replicas and trimmed entries. */
 final class MergedRows implements TableBuilder.Rows {
     private static final int READ_ROWS = 8 * TableLayout.GROUP_ROWS;
 
     private final Section section;
-    private final IntPredicate isLive;
+    private final LiveRows live;
     private final Cursor[] cursors;
     /** The first word of each open cursor's row, which nearly always decides. */
     private final long[] firstWords;
@@ -39,9 +38,9 @@ final class MergedRows implements TableBuilder.Rows {
         }
     }
 
-    MergedRows(Section section, List<IndexTable> tables, IntPredicate isLive) {
+    MergedRows(Section section, List<IndexTable> tables, LiveRows live) {
         this.section = section;
-        this.isLive = isLive;
+        this.live = live;
         cursors = new Cursor[tables.size()];
         firstWords = new long[tables.size()];
         for (IndexTable table : tables) {
@@ -57,7 +56,7 @@ final class MergedRows implements TableBuilder.Rows {
         }
         int least = least();
         Cursor cursor = cursors[least];
-        if (isLive.test((int) cursor.rows[cursor.at + 1])) {
+        if (live.test(section, cursor.rows, cursor.at)) {
             writer.add(cursor.rows, cursor.at);
         }
         advance(least);

@@ -37,6 +37,7 @@ public final class LogFiles {
                 leftovers.add(name);
             }
         }
+        leaveOutJoined();
         FolderIdentity found = durableMark.identity();
         for (Iterator<Segment> rest = segments.values().iterator(); found == null && rest.hasNext();) {
             FileHeader fileHeader = FileHeader.read(disk, rest.next().name(), 0);
@@ -69,6 +70,20 @@ public final class LogFiles {
             boolean newer = segment.compactions() > other.compactions();
             segments.put(segment.base(), newer ? segment : other);
             leftovers.add((newer ? other : segment).name());
+        }
+    }
+
+    /** A compacted segment's label says how far it goes, so one inside it has been joined to it. */
+    private void leaveOutJoined() throws IOException {
+        long coveredTo = 0;
+        for (Segment segment : segments()) {
+            if (segment.base() < coveredTo) {
+                remove(segment);
+                leftovers.add(segment.name());
+            } else if (segment.isCompacted()) {
+                CompactedTable table = CompactedTable.of(disk, segment);
+                coveredTo = table == null ? 0 : table.end();
+            }
         }
     }
 
@@ -112,6 +127,10 @@ public final class LogFiles {
         segments.put(segment.base(), segment);
     }
 
+    void remove(Segment segment) {
+        segments.remove(segment.base());
+    }
+
     /** Where an address is in an unpacked segment's file. */
     long offset(Segment segment, long address) {
         return disk.blockBytes() + address - segment.base();
@@ -133,6 +152,9 @@ public final class LogFiles {
     public boolean stillHolds(List<Segment> inventory) throws IOException {
         for (Segment then : inventory) {
             Segment now = segments.get(then.base());
+            if (now == null && isJoined(then)) {
+                continue;
+            }
             if (now == null || now.compactions() < then.compactions()) {
                 return false;
             }
@@ -143,6 +165,12 @@ public final class LogFiles {
             }
         }
         return true;
+    }
+
+    private boolean isJoined(Segment gone) throws IOException {
+        Segment before = segmentAt(gone.base());
+        CompactedTable table = before != null && before.isCompacted() ? CompactedTable.of(disk, before) : null;
+        return table != null && table.end() > gone.base();
     }
 
     /** For the scrub. A bad anchor is written again when it next moves, which is within a second. */

@@ -31,14 +31,16 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         /** A block's leaves and its seal on their root. */
         BLOCK_SEAL,
         /** A run of one entry, which refers to an earlier {@link #BLOCK_SEAL} for its seal. */
-        ENTRY;
+        ENTRY,
+        /** A {@link dev.hawser.storage.StoredBase}. Its replica needs none of the entries that it trims. */
+        BASE;
 
         public boolean holdsEntries() {
             return this == RUN || this == ENTRY;
         }
 
         public boolean diesWithReplica() {
-            return holdsEntries() || this == PROMISE || this == COMMIT;
+            return holdsEntries() || this == PROMISE || this == COMMIT || this == BASE;
         }
     }
 

@@ -5,10 +5,12 @@ import dev.hawser.storage.disk.OutputBuffer;
 import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
-/** Writes a segment again with only the records that it is given. They keep their addresses and their order. */
+/** Writes consecutive segments again as one, with only the records that it is given. They keep their addresses and their order. */
 public final class SegmentCompactor {
     private final LogFiles files;
+    private final List<Segment> olds;
     private final Segment old;
     private final long end;
     private final String unfinished;
@@ -16,13 +18,14 @@ public final class SegmentCompactor {
     private final OutputBuffer records;
     private ByteBuffer table = ByteBuffer.allocate(64 * CompactedTable.ROW_BYTES);
 
-    public SegmentCompactor(LogFiles files, Segment old) throws IOException {
+    public SegmentCompactor(LogFiles files, List<Segment> olds) throws IOException {
         this.files = files;
-        this.old = old;
-        end = files.nextBase(old.base());
+        this.olds = olds;
+        old = olds.getFirst();
+        end = files.nextBase(olds.getLast().base());
         unfinished = old.name() + WholeFiles.UNFINISHED;
         output = files.disk.open(unfinished, Disk.Access.CACHED);
-        records = new OutputBuffer(output, FileHeader.BYTES, old.fileBytes());
+        records = new OutputBuffer(output, FileHeader.BYTES, olds.getLast().fileBytes());
     }
 
     public void add(LogRecord record) throws IOException {
@@ -56,7 +59,10 @@ public final class SegmentCompactor {
         files.disk.rename(unfinished, compacted.name());
         files.disk.syncFolder();
         files.put(compacted);
-        files.disk.delete(old.name());
+        olds.stream().skip(1).forEach(files::remove);
+        for (Segment each : olds) {
+            files.disk.delete(each.name());
+        }
         files.patches().remove(old.base(), end);
     }
 

@@ -1,8 +1,10 @@
 package dev.hawser.storage.maintenance;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.GarbageEstimator;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
@@ -18,18 +20,27 @@ import dev.hawser.storage.log.SegmentReader;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.storage.recovery.SealedRecords;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes segments again with only what is needed: those that the {@link Mender} has patched, to be rid of their damage,
- * and those that are at least half dead, to give back the space of dropped replicas and replaced runs.
+ * and those that are at least half dead, to give back the space of dropped replicas, replaced runs and trimmed entries.
+ * Little is left of a trimmed segment, so it is joined to what is left of those before it.
  */
 public final class Compactor {
     /** More than the entries of one block take of the log. */
     private static final long MOST_BLOCK_BYTES = 4 << 20;
+
+    /** Replicas are trimmed one after another, so a segment that is half dead is probably about to be wholly so. */
+    private static final int RIPENING_TICKS = 60;
+    /** What is left of segments is joined while it is under this part of one. */
+    private static final int JOINED_PARTS = 16;
 
     private final Disk disk;
     private final LogFiles files;
@@ -43,6 +54,9 @@ public final class Compactor {
     private @Nullable Job job;
     /** Choosing looks at every segment, so after a look that finds nothing it waits for a tick. */
     private boolean mayChoose;
+    /** By base, the tick at which a segment was first half trimmed. */
+    private final Map<Long, Long> ripening = new HashMap<>();
+    private long ticks;
     private volatile boolean waitingForSync;
     private volatile boolean wantsManifest;
 
@@ -60,6 +74,7 @@ public final class Compactor {
 
     void onTick() {
         mayChoose = true;
+        ticks++;
     }
 
     boolean isWaitingForSync() {
@@ -94,22 +109,53 @@ public final class Compactor {
     private @Nullable Job choose() throws IOException {
         Segment patched = mender.nextToRewrite();
         if (patched != null) {
-            return new Job(patched, List.of());
+            return new Job(List.of(patched), List.of(), false);
         }
-        Set<Integer> live = catalog.replicas().stream().map(replica -> replica.incarnation).collect(Collectors.toSet());
-        for (Segment segment : files.segments()) {
+        Map<Integer, Long> live = catalog.replicas().stream()
+                .collect(Collectors.toMap(replica -> replica.incarnation, replica -> replica.start().address()));
+        List<Segment> segments = files.segments();
+        for (Segment segment : segments) {
             long end = files.nextBase(segment.base());
-            List<Integer> dead = catalog.garbageEstimator.mostlyDead(segment.base(), end, live);
-            if (end == Long.MAX_VALUE || dead.isEmpty() || mender.isDamaged(segment)) {
+            GarbageEstimator.Census census = catalog.garbageEstimator.census(segment.base(), end, live);
+            if (end == Long.MAX_VALUE || !isWorthIt(segment, census) || mender.isDamaged(segment)) {
                 continue;
             }
+
             if (end > indexer.manifestAddress()) {
                 wantsManifest = !indexer.hasFrozen();
                 return null;
             }
-            return new Job(segment, dead);
+            ripening.remove(segment.base());
+            boolean trims = live.values().stream().anyMatch(address -> address != StoredReplica.NOWHERE);
+            return new Job(trims ? withRemains(segments, segment) : List.of(segment), census.dead(), trims);
         }
         return null;
+    }
+
+    private boolean isWorthIt(Segment segment, GarbageEstimator.Census census) {
+        if (census.dead().isEmpty() || census.dead().size() < census.live()) {
+            return false;
+        }
+        return !census.trimmed() || census.live() == 0 || state.isShortOfSpace()
+                || ticks - ripening.computeIfAbsent(segment.base(), _ -> ticks) >= RIPENING_TICKS;
+    }
+
+    /** The segment, after the small remains of those just before it. */
+    private List<Segment> withRemains(List<Segment> segments, Segment last) {
+        int end = segments.indexOf(last);
+        int first = end;
+        for (long bytes = 0; first > 0; first--) {
+            Segment before = segments.get(first - 1);
+            bytes += before.fileBytes();
+            if (before.compactions() == 0 || bytes > joinedBytes() || mender.isDamaged(before)) {
+                break;
+            }
+        }
+        return segments.subList(first, end + 1);
+    }
+
+    private long joinedBytes() {
+        return Math.max(settings.segmentBytes() / JOINED_PARTS, settings.groupBytes());
     }
 
     void close() throws IOException {
@@ -122,7 +168,11 @@ public final class Compactor {
     }
 
     private final class Job implements SealedRecords.Visitor {
-        private final Segment segment;
+        private final List<Segment> segments;
+        private final Iterator<Segment> unread;
+        private final boolean trims;
+        /** The bytes of entries that are kept, by incarnation. */
+        private final Map<Integer, Long> keptBytes = new TreeMap<>();
         private final long end;
         private final List<Integer> deadSamples;
         private final SegmentCompactor segmentCompactor;
@@ -137,12 +187,14 @@ public final class Compactor {
         /** Whatever killed a record is below this address, and must be durable before the record goes. */
         private long judgedAt;
 
-        Job(Segment segment, List<Integer> deadSamples) throws IOException {
-            this.segment = segment;
-            end = files.nextBase(segment.base());
+        Job(List<Segment> segments, List<Integer> deadSamples, boolean trims) throws IOException {
+            this.segments = segments;
+            this.trims = trims;
+            unread = segments.iterator();
+            end = files.nextBase(segments.getLast().base());
             this.deadSamples = deadSamples;
-            reader = open(segment);
-            segmentCompactor = new SegmentCompactor(files, segment);
+            reader = open(unread.next());
+            segmentCompactor = new SegmentCompactor(files, segments);
         }
 
         private SegmentReader open(Segment next) throws IOException {
@@ -160,11 +212,34 @@ public final class Compactor {
                 return false;
             }
             segmentCompactor.finish();
-            mender.rewritten(segment.base(), end);
+            long base = segments.getFirst().base();
+            mender.rewritten(base, end);
             holes.between(end, Long.MAX_VALUE).forEach(mender::found);
             catalog.garbageEstimator.reclaimed(deadSamples);
+            if (trims) {
+                watchRemains(base);
+            }
             job = null;
             waitingForSync = false;
+            return true;
+        }
+
+        /** Small remains are looked at again with the next segment. Larger ones need a sample, or nothing ever would. */
+        private void watchRemains(long base) {
+            keptBytes.entrySet().stream().max(Map.Entry.comparingByValue())
+                    .filter(_ -> segmentCompactor.bytes() > joinedBytes())
+                    .ifPresent(most -> catalog.garbageEstimator.watch(base, end, most.getKey()));
+            catalog.garbageEstimator.forgetBelow(files.segments().stream()
+                    .dropWhile(each -> each.compactions() > 0 && (each.fileBytes() <= joinedBytes()
+                            || catalog.garbageEstimator.isReclaimed(each.base(), files.nextBase(each.base()))))
+                    .mapToLong(Segment::base).findFirst().orElse(0));
+        }
+
+        private boolean readOn() throws IOException {
+            if (!unread.hasNext()) {
+                return followBlock();
+            }
+            reader = open(unread.next());
             return true;
         }
 
@@ -175,7 +250,7 @@ public final class Compactor {
             long start = reader.position();
             boolean more = true;
             while (more && reader.position() - start < Background.stepBytes(settings)) {
-                more = reader.advance(sealed) || followBlock();
+                more = reader.advance(sealed) || readOn();
             }
             if (more) {
                 segmentCompactor.sync();
@@ -187,7 +262,7 @@ public final class Compactor {
             } else {
                 // A hole is evidence that a rebuild needs, until nothing that it held is missed.
                 holes.between(0, Long.MAX_VALUE).forEach(mender::found);
-                mender.notYet(segment);
+                segments.forEach(mender::notYet);
                 close();
             }
             return true;
@@ -227,6 +302,9 @@ public final class Compactor {
             } else if (isNeeded(record)) {
                 keepSeal();
                 segmentCompactor.add(record);
+                if (record.kind().holdsEntries() && record.shard() != Shards.DIRECTORY) {
+                    keptBytes.merge(record.incarnation(), (long) record.length(), Long::sum);
+                }
             }
         }
 
@@ -243,10 +321,20 @@ public final class Compactor {
                 return !record.kind().diesWithReplica();
             }
             if (!record.kind().holdsEntries()) {
-                return true;
+                return replica.trimmedIndex() == 0 || !isSuperseded(record, replica);
             }
             Location location = replica.locate(BatchCodec.firstIndex(record), indexer.index);
             return location != null && location.address() == record.address();
+        }
+
+        /** Without trimming these are few beside the entries. With it they would be all that grows. */
+        private static boolean isSuperseded(LogRecord record, StoredReplica replica) {
+            return switch (record.kind()) {
+                case PROMISE -> record.address() < replica.hardStateAt();
+                case COMMIT -> record.number() <= replica.trimmedIndex();
+                case BASE -> record.address() < replica.start().baseAt();
+                default -> false;
+            };
         }
 
         @Override

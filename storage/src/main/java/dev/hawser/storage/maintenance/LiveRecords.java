@@ -15,10 +15,13 @@ record LiveRecords(Catalog catalog, Index index) {
     /** A replica's runs at those of the addresses that lie between {@code from} and {@code to}. */
     List<Run> runs(StoredReplica replica, AddressRanges addresses, long from, long to) {
         List<Run> runs = new ArrayList<>();
-        long entry = 1;
+        long entry = replica.trimmedIndex() + 1;
         for (long at = addresses.next(from); at < to;) {
             entry = firstFrom(replica, entry, at);
             long address = addressOf(replica, entry);
+            if (address < 0) {
+                continue; // It has just been trimmed.
+            }
             if (address >= to) {
                 break;
             }
@@ -59,6 +62,6 @@ record LiveRecords(Catalog catalog, Index index) {
 
     private long addressOf(StoredReplica replica, long entry) {
         Location location = replica.locate(entry, index);
-        return location == null ? Long.MAX_VALUE : location.address();
+        return location != null ? location.address() : entry <= replica.trimmedIndex() ? -1 : Long.MAX_VALUE;
     }
 }

@@ -1,11 +1,14 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.index.Index;
 import dev.hawser.storage.log.LogFiles;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
@@ -16,6 +19,7 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,13 +29,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a stopped node's folder as a start would, but from the log alone, and without changing anything. */
 public final class FolderScan {
     private static final int READ_AHEAD_BYTES = 4 << 20;
     private static final int MOST_HELD_BYTES = 64 << 20;
 
-    /** Receives each shard's runs in order from index 1. Shards are interleaved. */
+    /** Receives each shard's runs in order from index 1, or from where it is trimmed. Shards are interleaved. */
     public interface Visitor {
         /** {@code committed} is false for runs after the last commit that the log records. */
         void run(SealedBatch batch, boolean committed);
@@ -51,6 +56,8 @@ public final class FolderScan {
     private final LogReader reader;
     private final Catalog outline;
     private final List<Damage> damage = new ArrayList<>();
+    /** The newest of each incarnation. */
+    private final Map<Integer, StoredBase> bases = new HashMap<>();
     private final NavigableMap<Long, ScanLane.Gap> gaps = new ConcurrentSkipListMap<>();
 
     private FolderScan(Disk disk) throws IOException {
@@ -90,6 +97,12 @@ public final class FolderScan {
         return outline.replicas().stream().map(replica -> replica.shard).sorted().toList();
     }
 
+    /** Null unless the shard's replica is trimmed. */
+    public @Nullable StoredBase base(int shard) {
+        StoredReplica replica = outline.replica(shard);
+        return replica == null ? null : bases.get(replica.incarnation);
+    }
+
     /** The notes, up to the first that is damaged. */
     public List<byte[]> directoryRecords() throws IOException {
         List<byte[]> directoryRecords = new ArrayList<>();
@@ -109,8 +122,11 @@ public final class FolderScan {
      * it throws, this throws what it threw earliest in the log.
      */
     public void forEachBatch(int laneCount, Visitor visitor) throws IOException {
+        Map<Integer, Position> starts = new HashMap<>();
+        bases.forEach((incarnation, base) -> starts.put(incarnation, base.trimmed()));
         ScanLanes lanes = new ScanLanes(Stream
-                .generate(() -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, visitor))
+                .generate(
+                        () -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, starts, visitor))
                 .limit(laneCount).toList());
         try {
             scan(record -> {
@@ -127,10 +143,13 @@ public final class FolderScan {
 
     /** A first pass, which decodes no run, learns which replicas are dropped later on. */
     private void readOutline() throws IOException {
-        Replay replay = new Replay(outline, (_, _) -> {});
+        Replay replay = new Replay(outline, new Index(1), Map.of(), (_, _) -> {});
         Losses losses = scan(record -> {
             if (record.kind().holdsEntries()) {
                 outline.adopt(record.shard(), record.incarnation());
+            } else if (record.kind() == LogRecord.Kind.BASE) {
+                outline.adopt(record.shard(), record.incarnation());
+                bases.put(record.incarnation(), StoredBase.read(cluster(), new WireReader(record.body())));
             } else {
                 replay.record(record);
             }

@@ -1,12 +1,15 @@
 package dev.hawser.storage.recovery;
 
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.Manifest;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a folder back to a state: from the snapshot and the log after it if they hold, or else from the whole log.
@@ -46,7 +50,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         if (manifest != null && files.stillHolds(manifest.segments())) {
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
-                return new Attempt(disk, files, settings, indexer, manifest).run(knownDurable);
+                return new Attempt(disk, files, settings, indexer, manifest, Map.of()).run(knownDurable);
             } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
@@ -54,8 +58,15 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         Manifest.delete(disk);
         Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of());
         try {
-            return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing)
-                    .run(knownDurable);
+            Attempt first = new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
+                    Map.of());
+            Recovery recovery = first.run(knownDurable);
+            if (!first.replay.missedRuns) {
+                return recovery;
+            }
+            first.indexer.close();
+            return new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
+                    first.replay.foundStarts).run(knownDurable);
         } catch (IndexDamagedException | DamagedException | InternalError e) {
             throw new IOException("the disk that holds " + disk + " changes what is read from it (" + e.getMessage()
                     + "); replace it", e);
@@ -71,9 +82,11 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         private final Catalog catalog;
         private final LogReader reader;
         private final BatchReader batches;
+        private final Replay replay;
         private boolean filledMemtable;
 
-        Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Manifest from) {
+        Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Manifest from,
+                Map<Integer, Position> starts) {
             this.disk = disk;
             this.files = files;
             this.settings = settings;
@@ -82,11 +95,12 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             catalog = new Catalog(files.identity().cluster(), from.catalog(), settings);
             reader = new LogReader(files);
             batches = new BatchReader(catalog.cluster, reader);
+            replay = new Replay(catalog, indexer.index, starts, this::index);
         }
 
         Recovery run(long knownDurable) throws IOException {
             indexer.load(from, settings.replayBytes() / 2);
-            Losses losses = new Losses(new Replay(catalog, this::index)::record);
+            Losses losses = new Losses(replay::record);
             long end;
             try {
                 end = LogScan.run(files, from.catalog().address(), knownDurable,
@@ -101,7 +115,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             dropDamagedDirectoryRecords(losses.all);
             Map<Integer, SavedReplica> replicas = new TreeMap<>();
             for (StoredReplica replica : catalog.replicas()) {
-                SavedReplica saved = saved(replica.image());
+                SavedReplica saved = saved(replica.image(), loadBase(replica));
                 replica.hardState = saved.hardState();
                 replicas.put(replica.shard, saved);
             }
@@ -144,11 +158,23 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             }
         }
 
-        private SavedReplica saved(StoredReplica.Image replica) {
+        private @Nullable Base loadBase(StoredReplica replica) {
+            if (replica.trimmedIndex() == 0) {
+                return null;
+            }
+            StoredBase stored = StoredBase.read(catalog.cluster,
+                    new WireReader(recordAt(replica.image(), replica.start().baseAt()).body()));
+            replica.loaded(stored);
+            return stored.base();
+        }
+
+        private SavedReplica saved(StoredReplica.Image replica, @Nullable Base base) {
             List<List<Position>> tail = new ArrayList<>();
             List<Entry> controls = new ArrayList<>();
-            if (replica.controlAt() != StoredReplica.NOWHERE) {
+            if (isKept(replica, replica.controlAt())) {
                 controls.add(runAt(replica, replica.controlAt()).first());
+            } else if (base != null) {
+                controls.add(base.control());
             }
             long lastBatchAt = replica.committedAt();
             for (StoredReplica.Pending pending : replica.tail()) {
@@ -162,9 +188,16 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             HardState hardState = replica.hardStateAt() == StoredReplica.NOWHERE
                     ? HardState.BLANK
                     : hardStateIn(recordAt(replica, replica.hardStateAt()));
+            SignedHead tip = isKept(replica, lastBatchAt)
+                    ? runAt(replica, lastBatchAt).signedHead()
+                    : base == null ? null : base.tip();
             return new SavedReplica(hardState.withBlank(hardState.blank() || replica.lostData()), replica.committed(),
                     tail,
-                    controls, lastBatchAt == StoredReplica.NOWHERE ? null : runAt(replica, lastBatchAt).signedHead());
+                    controls, tip);
+        }
+
+        private static boolean isKept(StoredReplica.Image replica, long address) {
+            return address != StoredReplica.NOWHERE && address >= replica.start().address();
         }
 
         private static HardState hardStateIn(LogRecord record) {

@@ -2,21 +2,38 @@ package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Position;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.GarbageEstimator;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.index.Index;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.wire.WireReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Applies a log's records to a catalog. After a hole it keeps each run that still links to its shard's log. */
 final class Replay {
     private final Catalog catalog;
     private final BiConsumer<StoredReplica, BatchSummary> onCommit;
+    private final Index index;
+    /** By incarnation, where an earlier replay found that logs begin. */
+    private final Map<Integer, Position> starts;
+    private final Set<Integer> unlinked = new HashSet<>();
+    /** The same for the next replay. A base's record comes after some of the entries that follow what it trims. */
+    final Map<Integer, Position> foundStarts = new HashMap<>();
+    /** Whether a run was passed over that a replay with {@link #foundStarts} might take. */
+    boolean missedRuns;
 
-    Replay(Catalog catalog, BiConsumer<StoredReplica, BatchSummary> onCommit) {
+    Replay(Catalog catalog, Index index, Map<Integer, Position> starts,
+            BiConsumer<StoredReplica, BatchSummary> onCommit) {
+        this.index = index;
+        this.starts = starts;
         this.catalog = catalog;
         this.onCommit = onCommit;
     }
@@ -32,6 +49,7 @@ final class Replay {
             case DROP -> catalog.drop(replica(record).shard);
             case NOTE -> catalog.putDirectoryRecord(record.number(), record.address());
             case LOSS -> catalog.lostData();
+            case BASE -> rebase(record);
         }
     }
 
@@ -44,7 +62,18 @@ final class Replay {
             BatchSummary batch = decoded.summary(record);
             catalog.add(replica, decoded.isCopied() ? catalog.runMemory.fit(batch) : batch, end);
         } else {
+            unlinked.add(replica.incarnation);
             catalog.garbageEstimator.claim(end, GarbageEstimator.REPLACED);
+        }
+    }
+
+    private void rebase(LogRecord record) {
+        StoredReplica replica = replica(record);
+        StoredBase stored = StoredBase.read(catalog.cluster, new WireReader(record.body()));
+        foundStarts.put(replica.incarnation, stored.trimmed());
+        missedRuns |= unlinked.contains(replica.incarnation);
+        if (stored.trimmed().index() >= replica.trimmedIndex()) {
+            replica.rebase(stored, record.address(), index);
         }
     }
 
@@ -62,6 +91,11 @@ final class Replay {
     }
 
     private StoredReplica replica(LogRecord record) {
-        return catalog.adopt(record.shard(), record.incarnation());
+        StoredReplica replica = catalog.adopt(record.shard(), record.incarnation());
+        Position start = replica.committedIndex() == 0 ? starts.get(replica.incarnation) : null;
+        if (start != null) {
+            replica.startAt(start);
+        }
+        return replica;
     }
 }

@@ -1,9 +1,11 @@
 package dev.hawser.storage.recovery;
 
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.index.Index;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
 import java.io.IOException;
@@ -31,6 +33,7 @@ final class ScanLane {
     private final Map<Long, Gap> gaps;
     private final FolderScan.Visitor visitor;
     private final Replay replay;
+    private final Map<Integer, Position> starts;
     private final Map<Integer, Long> ends = new HashMap<>();
     private final Set<Integer> shardsWithGaps = new HashSet<>();
     /** The newest runs, so that most need not be read and hashed again when their commit comes. */
@@ -39,13 +42,15 @@ final class ScanLane {
     private long address;
 
     /** {@code gaps} is shared by all lanes, and gets each shard's first gap under the address of the run after it. */
-    ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, FolderScan.Visitor visitor) {
+    ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, Map<Integer, Position> starts,
+            FolderScan.Visitor visitor) {
+        this.starts = starts;
         this.catalog = catalog;
         batches = new BatchReader(catalog.cluster, reader);
         this.mostHeldBytes = mostHeldBytes;
         this.gaps = gaps;
         this.visitor = visitor;
-        replay = new Replay(catalog, (_, batch) -> visitor.run(take(batch.address()), true));
+        replay = new Replay(catalog, new Index(1), starts, (_, batch) -> visitor.run(take(batch.address()), true));
     }
 
     Optional<Failure> attempt(Consumer<ScanLane> step) {
@@ -71,7 +76,8 @@ final class ScanLane {
     private void replayBatch(LogRecord record) {
         BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
         SealedBatch batch = intact(batches.of(record, decoded));
-        long next = ends.getOrDefault(record.shard(), 0L) + 1;
+        Position start = starts.get(record.incarnation());
+        long next = Math.max(ends.getOrDefault(record.shard(), 0L), start == null ? 0 : start.index()) + 1;
         if (batch.first().index() <= next) {
             ends.put(record.shard(), batch.last().index());
         } else if (shardsWithGaps.add(record.shard())) {

@@ -9,6 +9,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
@@ -152,6 +153,21 @@ public final class RecordWriter {
         background.wake();
     }
 
+    public void rebase(StoredBase stored) {
+        StoredReplica replica = catalog.findOrCreate(stored.base().shard());
+        Invariant.check(stored.trimmed().index() > replica.trimmedIndex()
+                && stored.trimmed().index() <= stored.certificate().through(),
+                "a certificate covers all that is trimmed");
+        // A replay that has not committed the base's end starts the log afresh.
+        logCommit(replica);
+        logBase(replica, stored);
+    }
+
+    private void logBase(StoredReplica replica, StoredBase stored) {
+        stored.write(begin());
+        replica.rebase(stored, append(LogRecord.Kind.BASE, replica, stored.trimmed().index()), indexer.index);
+    }
+
     public void drop(int shard) {
         StoredReplica replica = catalog.replica(shard);
         if (replica != null) {
@@ -168,7 +184,7 @@ public final class RecordWriter {
     }
 
     /**
-     * Begins a segment with every hard state, commit and drop, so that none before it is needed. A hard state is written
+     * Begins a segment with every hard state, commit, base and drop, so that none before it is needed. A hard state is written
      * as blank if a loss has made it so, and so no earlier record of a loss is needed either.
      */
     public void restate(int shardCount) {
@@ -180,6 +196,10 @@ public final class RecordWriter {
             } else {
                 save(shard, replica.hardState);
                 logCommit(replica);
+                StoredBase base = replica.base();
+                if (base != null) {
+                    logBase(replica, base);
+                }
             }
         }
         freeze(null);

@@ -1,0 +1,32 @@
+package dev.hawser.storage;
+
+import dev.hawser.protocol.archive.ObjectId;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Store} knows of its replicas' bases, and of what is worth trimming. Safe from any thread. */
+public interface Trims {
+    /** Null if nothing has been trimmed. Ask for it after a lookup that found nothing, and it covers all that was missed. */
+    @Nullable
+    StoredBase base(int shard);
+
+    /** The last index that is trimmed, or 0. Lookups and reads find nothing through it. */
+    long trimmed(int shard);
+
+    /** The last committed entry after which the log has grown by so many bytes; at least {@link #trimmed}. */
+    long lastOlderThan(int shard, long bytes);
+
+    /** About the size of the entries after one index and through another. */
+    long weigh(int shard, long after, long through);
+
+    /** The log's size on the disk, and the free space. */
+    long roomBytes() throws IOException;
+
+    /** Durably stores a copy of an archived object, in place of any other. The caller checks it whenever it reads it. */
+    void keep(int shard, ObjectId object, byte[] bytes) throws IOException;
+
+    byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException;
+
+    /** Deletes the copies that no base names. Every base must be durable, and none be on its way. */
+    void sweepKept() throws IOException;
+}

@@ -1,0 +1,102 @@
+package dev.hawser.storage.impl;
+
+import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
+import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.StoredReplica;
+import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.WholeFiles;
+import dev.hawser.storage.index.Location;
+import dev.hawser.storage.log.Log;
+import dev.hawser.storage.log.LogFiles;
+import dev.hawser.storage.log.Segment;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** See {@link Trims}. */
+record LogTrims(Disk disk, LogFiles files, Log log, Catalog catalog, StoreReader reader) implements Trims {
+    private static final String KEPT = "heads-";
+    private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
+    private static final int SAMPLES = 8;
+
+    @Override
+    public @Nullable StoredBase base(int shard) {
+        StoredReplica replica = catalog.replica(shard);
+        return replica == null ? null : replica.base();
+    }
+
+    @Override
+    public long trimmed(int shard) {
+        StoredReplica replica = catalog.replica(shard);
+        return replica == null ? 0 : replica.trimmedIndex();
+    }
+
+    @Override
+    public long lastOlderThan(int shard, long bytes) {
+        StoredReplica replica = catalog.replica(shard);
+        long horizon = log.synced() - bytes;
+        long low = replica == null ? 0 : replica.trimmedIndex();
+        long high = replica == null ? 0 : replica.committed().index();
+        // Most often not even the first is that old.
+        for (long middle = low + 1; low < high; middle = (low + high + 1) >>> 1) {
+            Location location = reader.locateRun(shard, middle);
+            if (location != null && location.address() < horizon) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    @Override
+    public long weigh(int shard, long after, long through) {
+        long count = through - after;
+        int samples = Math.clamp(count, 0, SAMPLES);
+        long bytes = 0;
+        for (int sample = 0; sample < samples; sample++) {
+            Location location = reader.locateRun(shard, through - sample * count / samples);
+            bytes += location == null ? 0 : location.length();
+        }
+        return samples == 0 ? 0 : bytes / samples * count;
+    }
+
+    @Override
+    public long roomBytes() throws IOException {
+        return files.segments().stream().mapToLong(Segment::fileBytes).sum() + disk.freeBytes();
+    }
+
+    @Override
+    public void keep(int shard, ObjectId object, byte[] bytes) throws IOException {
+        WholeFiles.replace(disk, name(shard, object), bytes);
+    }
+
+    @Override
+    public byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException {
+        return WholeFiles.read(disk, name(shard, object), offset, length);
+    }
+
+    @Override
+    public void sweepKept() throws IOException {
+        Set<String> needed = new HashSet<>();
+        for (StoredReplica replica : catalog.replicas()) {
+            StoredBase stored = replica.base();
+            if (stored != null) {
+                stored.base().kept().forEach(object -> needed.add(name(replica.shard, object.object())));
+            }
+        }
+        for (String name : disk.list()) {
+            if (KEPT_NAME.matcher(name).matches() && !needed.contains(name)) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    private static String name(int shard, ObjectId object) {
+        return KEPT + shard + "-" + object;
+    }
+}

@@ -1,0 +1,220 @@
+package dev.hawser.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.SavedReplica;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.storage.catalog.Manifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Trimming against a model: nothing after a base is lost, whenever the power goes, and the folder stops growing. */
+class TrimTest {
+    private static final int SHARDS = 4;
+
+    private SplittableRandom random = new SplittableRandom(0);
+    private final Batches batches = new Batches(1);
+    /** By shard, from index 1. Each is committed as soon as it is appended. */
+    private final List<List<SealedBatch>> logs = Stream.<List<SealedBatch>>generate(ArrayList::new).limit(SHARDS)
+            .toList();
+    private final int[] durable = new int[SHARDS];
+
+    @Test
+    void theFolderStopsGrowing() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        // An idle shard, and the directory's records, outlive every segment that they are in.
+        append(s, 3);
+        long early = 0;
+        for (int round = 1; round <= 600; round++) {
+            for (int i = 0; i < 30; i++) {
+                append(s, i % 3);
+            }
+            s.store.save(round % 3, Batches.hardState(round % 3, round, 1));
+            if (round % 100 == 1) {
+                s.store.addDirectoryRecord(new byte[]{(byte) round});
+            }
+            IntStream.range(0, 3).forEach(shard -> trim(s, shard, logs.get(shard).size() - 40));
+            s.tick(1);
+            early = round <= 150 ? Math.max(early, s.disk.usedBytes()) : early;
+            assertTrue(round <= 150 || s.disk.usedBytes() < early * 3 / 2, "the disk at round " + round);
+            assertTrue(s.files("log-").size() < 30 && s.files("index-").size() < 20, "the files at round " + round);
+        }
+        s.disk.kill();
+        s.disk.delete(Manifest.FILE);
+        s.start();
+        assertEquals(List.of(), s.store.mend(SHARDS));
+        assertEquals(6, s.store.directoryRecordCount());
+        assertEquals(600, Objects.requireNonNull(s.recovered.get(0)).hardState().term());
+        markDurable();
+        check(s);
+    }
+
+    @Test
+    void nothingAfterABaseIsLostWhenThePowerGoes() throws IOException {
+        for (int seed = 0; seed < 60; seed++) {
+            random = new SplittableRandom(seed);
+            logs.forEach(List::clear);
+            markDurable();
+            SteppedStore s = new SteppedStore(seed);
+            for (int step = 0; step < 1500; step++) {
+                act(s);
+            }
+            s.settle();
+            markDurable();
+            check(s);
+        }
+    }
+
+    private void act(SteppedStore s) throws IOException {
+        int shard = random.nextInt(SHARDS);
+        int choice = random.nextInt(200);
+        if (choice < 80) {
+            append(s, shard);
+        } else if (choice < 90) {
+            trim(s, shard, logs.get(shard).size() - random.nextInt(20));
+        } else if (choice == 90) {
+            startFromABase(s, shard);
+        } else if (choice < 110) {
+            s.store.tick();
+        } else if (choice < 197) {
+            SteppedStore.step(s.writer);
+            IntStream.range(0, random.nextInt(8)).forEach(_ -> SteppedStore.step(s.background));
+        } else if (choice < 199) {
+            s.settle();
+            markDurable();
+        } else {
+            s.disk.powerLoss();
+            if (random.nextBoolean()) {
+                s.disk.delete(Manifest.FILE);
+            }
+            s.start();
+            assertEquals(List.of(), s.store.mend(SHARDS));
+            check(s);
+        }
+    }
+
+    @Test
+    void aDamagedBaseIsWrittenAgain() throws IOException {
+        SteppedStore s = trimmedStore();
+        damageBase(s);
+        s.tick(40);
+        assertFalse(s.store.hasDamage());
+        s.disk.kill();
+        s.disk.delete(Manifest.FILE);
+        s.start();
+        assertEquals(List.of(), s.store.mend(SHARDS));
+        check(s);
+    }
+
+    @Test
+    void aBaseThatIsLostAtAStartLeavesItsReplicaEmpty() throws IOException {
+        SteppedStore s = trimmedStore();
+        damageBase(s);
+        s.disk.kill();
+        s.start();
+        SavedReplica saved = Objects.requireNonNull(s.recovered.get(0));
+        assertTrue(saved.hardState().blank());
+        assertEquals(0, saved.committed().index());
+    }
+
+    private SteppedStore trimmedStore() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        s.store.save(0, Batches.hardState(0, 1, 1));
+        IntStream.range(0, 200).forEach(_ -> append(s, 0));
+        trim(s, 0, 150);
+        s.tick(5);
+        markDurable();
+        assertEquals(-1, s.files("log-").stream()
+                .mapToInt(name -> SteppedStore.indexOf(s.disk.contents(name), SteppedStore.payload(logs.get(0).get(9))))
+                .max().orElseThrow());
+        return s;
+    }
+
+    private static void damageBase(SteppedStore s) {
+        byte[] mark = Objects.requireNonNull(s.store.trims().base(0)).certificate().statement().base().toBytes();
+        for (String name : s.files("log-")) {
+            int at = SteppedStore.indexOf(s.disk.contents(name), mark);
+            if (at >= 0) {
+                s.disk.flipBit(name, at, 1);
+            }
+        }
+    }
+
+    private SealedBatch next(int shard) {
+        List<SealedBatch> log = logs.get(shard);
+        log.add(log.isEmpty()
+                ? Batches.control(shard, 1, Batches.origin(shard))
+                : batches.next(shard, log.getLast().end(), 200));
+        return log.getLast();
+    }
+
+    private void append(SteppedStore s, int shard) {
+        s.store.append(next(shard));
+        s.store.commit(shard, logs.get(shard).size());
+    }
+
+    private void trim(SteppedStore s, int shard, int through) {
+        if (through > s.store.trims().trimmed(shard)) {
+            s.store.rebase(base(shard, random.nextInt(through, logs.get(shard).size() + 1), through));
+        }
+    }
+
+    private void startFromABase(SteppedStore s, int shard) {
+        IntStream.rangeClosed(0, random.nextInt(30)).forEach(_ -> next(shard));
+        s.store.rebase(base(shard, logs.get(shard).size(), logs.get(shard).size()));
+    }
+
+    private StoredBase base(int shard, int end, int through) {
+        List<SealedBatch> log = logs.get(shard);
+        SealedBatch last = log.get(end - 1);
+        Base base = new Base(shard, Hash.ZERO, 0, 0, last.end(), last.signedHead(), log.getFirst().first(),
+                Base.Totals.NONE, List.of(), List.of());
+        return new StoredBase(
+                new ArchiveCertificate(new ArchiveStatement(shard, 0, Hash.ZERO, last.end(), base.digest()), List.of()),
+                base, log.get(through - 1).end());
+    }
+
+    private void markDurable() {
+        Arrays.setAll(durable, shard -> logs.get(shard).size());
+    }
+
+    /** Also cuts the model back to what the store has kept. */
+    private void check(SteppedStore s) {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            List<SealedBatch> log = logs.get(shard);
+            int trimmed = (int) s.store.trims().trimmed(shard);
+            int last = trimmed;
+            for (; s.store.slot(shard, last + 1) != null; last++) {
+                assertEquals(log.get(last).end(), Objects.requireNonNull(s.store.run(shard, last + 1)).end());
+            }
+            assertTrue(last >= durable[shard], "shard " + shard + " ends at " + last + ", not " + durable[shard]);
+            log.subList(last, log.size()).clear();
+            s.store.commit(shard, last);
+            assertNull(s.store.slot(shard, trimmed));
+            assertEquals(0, s.store.findVersion(shard, Batches.streamKey("s"), trimmed));
+            assertEquals(last > Math.max(1, trimmed) ? last : 0, s.store.head(shard, Batches.streamKey("s")).version());
+            StoredBase base = s.store.trims().base(shard);
+            assertEquals(trimmed, base == null ? 0 : base.trimmed().index());
+            SavedReplica saved = s.recovered.get(shard);
+            if (saved != null && saved.committed().index() > 0) {
+                assertEquals(log.getFirst().end(), saved.controls().getFirst().position());
+                assertNotNull(saved.tip());
+            }
+        }
+    }
+}
