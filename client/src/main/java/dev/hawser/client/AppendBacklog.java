@@ -19,7 +19,7 @@ final class AppendBacklog {
     private final Overload overload = new Overload();
     private int unanswered;
     private long sent;
-    /** The node has read this many, since it has answered the last of them. */
+    /** The node has read this many, since it has acknowledged the last of them. */
     private long passed;
     private long limit = Long.MAX_VALUE;
     private boolean everAcknowledged;
@@ -30,7 +30,6 @@ final class AppendBacklog {
     private int refused;
     private boolean anyQuick;
     private boolean overflowed;
-    private boolean refusesSlowly;
 
     AppendBacklog(long now) {
         periodStart = now;
@@ -53,7 +52,7 @@ final class AppendBacklog {
 
     private void review(long now) {
         long waiting = waiting();
-        boolean begins = (overload.begins(anyQuick ? 0 : acknowledged, waiting, overflowed) || refusesSlowly)
+        boolean begins = overload.begins(anyQuick ? 0 : acknowledged, waiting, overflowed)
                 && (waiting > HARMLESS_BACKLOG || overflowed);
         long shortLine = acknowledged * SHORT_WAIT_NANOS / (now - periodStart);
         // If even a few are slow, the cause is the way there, and refusing more would never end.
@@ -65,7 +64,6 @@ final class AppendBacklog {
         refused = 0;
         anyQuick = false;
         overflowed = false;
-        refusesSlowly = false;
     }
 
     /** Counts an append that is sent, and returns its place. */
@@ -94,15 +92,6 @@ final class AppendBacklog {
         anyQuick |= now - sentAt < SLOW_NANOS;
         everAcknowledged = true;
         acknowledgedAt = now;
-    }
-
-    /**
-     * The node has refused an append as overload. If that was slow and in its turn, the node sheds behind a backlog in the
-     * sockets, and spends the time that it lacks on reading what it will refuse.
-     */
-    void refusedByNode(long place, long sentAt, long now) {
-        refusesSlowly |= place > passed && now - sentAt > SHORT_WAIT_NANOS;
-        passed = Math.max(passed, place);
     }
 
     boolean hasAcknowledgedSince(long time) {

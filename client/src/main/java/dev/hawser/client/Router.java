@@ -67,6 +67,7 @@ final class Router implements NodeChannel.Observer {
             nowhereToGo(call);
         } else if (call.isAppend() && call.attempts == 0 && call.setback == null
                 && !channel.appends.admits(ioThread.now())) {
+            // Only on arrival: one that has already been kept waiting is seen through.
             ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
                     channel + " is offered more appends than it can serve; slow down and retry"));
         } else if (channel.congested()) {
@@ -302,9 +303,6 @@ final class Router implements NodeChannel.Observer {
             retries.found(call);
             retries.pause(call);
             return;
-        }
-        if (call.isAppend() && failure.code() == ErrorCode.OVERLOADED && call.attempts == 1) {
-            channel.appends.refusedByNode(call.place, call.sentAt, ioThread.now());
         }
         boolean worthRetrying = switch (failure.code()) {
             case MISROUTED, UNAVAILABLE, BEHIND -> true;

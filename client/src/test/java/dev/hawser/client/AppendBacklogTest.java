@@ -86,20 +86,6 @@ class AppendBacklogTest {
     }
 
     @Test
-    void aRefusalThatWaitedInTheSocketsMakesTheClientShedButOneThatWasOvertakenDoesNot() {
-        run(1000, 4, 5);
-        backlog.refusedByNode(1, 0, now);
-        run(600, 10, 5);
-        assertEquals(0, refused);
-        run(600, 10, 5);
-        Sent oldest = sent.remove();
-        backlog.remove();
-        backlog.refusedByNode(oldest.place(), oldest.at(), now);
-        run(400, 10, 5);
-        assertTrue(refused > 0);
-    }
-
-    @Test
     void aBacklogThatOtherAppendsOvertakeIsLeftToTheNode() {
         for (int i = 0; i < 100; i++) {
             run(100, 10, 5);
