@@ -88,18 +88,29 @@ final class Follower implements Role {
     /** The sender may hold in one batch what this replica took one by one, and so start inside what it has. */
     private List<SealedBatch> withoutHeld(List<SealedBatch> batches) {
         int known = 0;
-        while (known < batches.size() && log.holds(batches.get(known).end())) {
+        while (known < batches.size() && has(batches.get(known).end())) {
             known++;
         }
         List<SealedBatch> fresh = batches.subList(known, batches.size());
-        if (fresh.isEmpty() || !log.holds(fresh.getFirst().first().position())) {
+        if (fresh.isEmpty() || !has(fresh.getFirst().first().position())) {
             return fresh;
         }
         SealedBatch first = fresh.getFirst();
-        long held = first.entries().stream().takeWhile(entry -> log.holds(entry.position())).count();
+        long held = first.entries().stream().takeWhile(entry -> has(entry.position())).count();
         List<SealedBatch> rest = new ArrayList<>(fresh);
         rest.set(0, first.from(first.firstIndex() + held));
         return rest;
+    }
+
+    /** Whatever comes after a trimmed entry must still link to this log. */
+    private boolean has(Position position) {
+        return log.holds(position) || position.index() < host.trimmed(replica.shard);
+    }
+
+    /** The leader's log is known to have this entry, and so does this one. */
+    void goOnFrom(long index) {
+        agreed = Math.max(agreed, index);
+        askResend(agreed());
     }
 
     /** Takes a run as it is if it goes at the log's end, and otherwise as the batch that it stands for. */

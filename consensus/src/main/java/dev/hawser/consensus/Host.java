@@ -84,6 +84,12 @@ public interface Host {
     @Nullable
     Position storedPosition(int shard, long index);
 
+    /** The last index that the store has given up for the archive's copy, or 0. */
+    long trimmed(int shard);
+
+    /** Tells a member that lacks trimmed entries of a base to start from. It may come to nothing. */
+    void offerBase(int shard, int node);
+
     /** Calls {@link Backlog#send} once, when its turn has come. */
     void catchUp(Backlog backlog);
 

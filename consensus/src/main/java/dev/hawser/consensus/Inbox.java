@@ -80,7 +80,8 @@ final class Inbox {
         if (replica.role() instanceof Leader leading) {
             if (ofThisTerm && !held) {
                 leading.resend(from, ack, false);
-                return Rejection.FALSE_ACK;
+                // A trimmed entry cannot be compared.
+                return synced.index() < replica.host.trimmed(replica.shard) ? null : Rejection.FALSE_ACK;
             }
             leading.onAck(from, ack, held);
         } else if (ofThisTerm && news && !ahead && !held && log.lastTerm() == term) {

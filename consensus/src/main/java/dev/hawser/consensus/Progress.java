@@ -37,6 +37,7 @@ final class Progress implements Backlog {
     private long rewoundTo = -1;
     private long rewoundAt;
     private long activeAt;
+    private long offerAt;
     /** One entry at a time is timed from its sending to its ack. */
     private long timedIndex;
     private long timedAt;
@@ -49,6 +50,7 @@ final class Progress implements Backlog {
         this.owner = owner;
         host = replica.host;
         log = replica.log;
+        offerAt = host.now();
         boot = host.peers().boot(node);
         sent = log.lastIndex();
         probe();
@@ -130,8 +132,13 @@ final class Progress implements Backlog {
         if (loading || sent >= log.lastIndex() || !host.peers().healthy(node)) {
             return;
         }
-        loading = true;
-        host.catchUp(this);
+        if (sent >= host.trimmed(replica.shard)) {
+            loading = true;
+            host.catchUp(this);
+        } else if (host.now() - offerAt >= 0) {
+            offerAt = host.now() + host.resendAfter();
+            host.offerBase(replica.shard, node);
+        }
     }
 
     @Override

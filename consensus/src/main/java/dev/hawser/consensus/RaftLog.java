@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Position;
@@ -56,7 +57,7 @@ public final class RaftLog {
     private final Host host;
     /** The committed reign, then those of the tail. */
     private final List<ActiveConfiguration> activeConfigurations = new ArrayList<>(2);
-    private final RecentPositions recent;
+    private RecentPositions recent;
     /** Numbers and not positions, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
     private long syncedIndex;
@@ -297,6 +298,21 @@ public final class RaftLog {
     void loseAfter(long index, @Nullable SignedHead newHead) {
         cutAfter(index);
         setTip(newHead);
+    }
+
+    /** Gives up every entry for a base. What it covers is safe elsewhere, so it need not wait for a sync here. */
+    void startFrom(Base base) {
+        cuts++;
+        recent = new RecentPositions(base.end());
+        activeConfiguration = ActiveConfiguration.of(base.control(), (ControlEntry) base.control().body());
+        committedActive = activeConfiguration;
+        activeConfigurations.clear();
+        activeConfigurations.add(activeConfiguration);
+        lastIndex = base.end().index();
+        lastTerm = base.end().term();
+        committedIndex = lastIndex;
+        syncedIndex = lastIndex;
+        setTip(base.tip());
     }
 
     private void cutAfter(long index) {

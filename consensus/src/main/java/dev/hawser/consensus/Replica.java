@@ -6,6 +6,7 @@ import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
@@ -222,6 +223,35 @@ public final class Replica {
             members = host.blocks().setOf(log.configuration());
             save(hardState.withBlank(true));
             incarnationState.startOver();
+        }
+    }
+
+    /** Whether this replica lacks a position that is proved to be committed, and could start its log there. */
+    public boolean mayStartFrom(Position end) {
+        return !leads() && end.term() <= term && end.index() > log.committedIndex() && !log.holds(end);
+    }
+
+    /** Any entries after the base's end are not of the committed chain, so nothing that is given up can be needed. */
+    public void startFrom(Base base) {
+        Invariant.check(mayStartFrom(base.end()), "a base takes the place only of a log that lacks its end");
+        Configuration before = log.committedConfiguration();
+        log.startFrom(base);
+        spilled = null;
+        refundAfter(log.lastIndex());
+        ackTracker = new AckTracker(log, host.peers());
+        members = host.blocks().setOf(log.configuration());
+        become(new Follower(this, null));
+        incarnationState.configurationChanged(before);
+        observer.committed(log.committedIndex());
+        reviewWaiting();
+        goOnFrom(base.end());
+    }
+
+    /** For an entry in this log that is proved to be committed: asks the leader for what follows. */
+    public void goOnFrom(Position end) {
+        commit(end.index());
+        if (role instanceof Follower follower && leader != 0) {
+            follower.goOnFrom(end.index());
         }
     }
 

@@ -59,7 +59,8 @@ class LayeringTest {
     private static final Map<String, List<String>> LAYERS = Map.of(
             "storage", List.of("", "disk", "log", "index", "catalog", "recovery", "maintenance", "write", "impl"),
             "directory", List.of("topology", "records", "placement", "accounts", ""),
-            "engine", List.of("loop", "flow", "liveness", "replicas", "requests", "directory", "archive", ""));
+            "engine",
+            List.of("loop", "flow", "liveness", "history", "replicas", "requests", "directory", "archive", ""));
 
     private static final String[] SIMULATED = {"dev.hawser.consensus..", "dev.hawser.directory..",
             "dev.hawser.engine..", "dev.hawser.archive.."};

@@ -12,6 +12,7 @@ import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
 import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Vitals;
 import dev.hawser.engine.loop.Counters;
@@ -321,6 +322,11 @@ public final class Engine {
 
     public long boot() {
         return boot;
+    }
+
+    /** For reading what may be archived. */
+    public Histories histories() {
+        return shards.histories;
     }
 
     public Directory directory() {

@@ -41,11 +41,11 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
     }
 
     /** The first few of a tenant's archived streams from a name on, in the order of their names' bytes. */
-    public static List<String> names(PageReader pages, Base base, Id128 tenantId, String from, int limit) {
+    public static List<String> names(PageReader pages, Base base, Id128 tenantId, byte[] from, int limit) {
         byte[] prefix = Keys.name(tenantId, new byte[0]);
         TreeSet<Row> found = new TreeSet<>();
         for (Table table : base.heads()) {
-            byte[] key = Keys.name(tenantId, from.getBytes(StandardCharsets.UTF_8));
+            byte[] key = Keys.name(tenantId, from);
             for (int count = 0; count < limit; count++) {
                 Row row = Tables.ceiling(pages, table, key);
                 if (row == null || Arrays.mismatch(prefix, row.key()) != prefix.length) {

@@ -32,6 +32,7 @@ import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Electorate;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +90,8 @@ class ArchivedLogTest {
         }
         assertNull(StreamHead.find(pages, last, Id128.random(random)));
         assertEquals(versions.keySet().stream().filter(name -> name.compareTo("s5") >= 0).limit(300).toList(),
-                StreamHead.names(pages, last, TENANT, "s5", 300));
-        assertEquals(List.of(), StreamHead.names(pages, last, new Id128(77, 77), "", 5));
+                StreamHead.names(pages, last, TENANT, "s5".getBytes(StandardCharsets.UTF_8), 300));
+        assertEquals(List.of(), StreamHead.names(pages, last, new Id128(77, 77), new byte[0], 5));
         List<Base> checked = new ArrayList<>();
         ArchiveAudit.verify(objects, last.digest(), (_, _) -> true, checked::add);
         assertEquals(70, checked.size());

@@ -63,6 +63,7 @@ public final class Archiver {
     private final Publisher publisher;
     private final Lane lane;
     private final Cosigner cosigner;
+    private final Trimming trimming;
     private final Map<Integer, Unarchived> led = new TreeMap<>();
     private final List<Unarchived.Flush> directoryFlushes = new ArrayList<>();
     private final Queue<Integer> turns = new ArrayDeque<>();
@@ -77,6 +78,7 @@ public final class Archiver {
         this.proofs = proofs;
         this.publisher = publisher;
         lane = new Lane(loop, this::failed);
+        trimming = new Trimming(shards, proofs, publisher);
         cosigner = new Cosigner(shards, proofs, new Lane(loop, this::failed), () -> trouble = "");
     }
 
@@ -108,9 +110,8 @@ public final class Archiver {
                     certify(shard, proposal);
                 }
             }
-            // No replica trims, so none needs a base.
-            case Message.BaseOffer _,Message.LinkedBaseOffer _ -> {
-            }
+            case Message.BaseOffer offer -> trimming.onOffer(shard, from, offer);
+            case Message.LinkedBaseOffer offer -> trimming.onOffer(shard, from, offer);
         }
         return null;
     }
@@ -222,6 +223,7 @@ public final class Archiver {
             run(shard, backlog, new VolumeCutter(loop, proofs, objects, newest, committed, volumeBytes()), base -> {
                 trouble = "";
                 proposals++;
+                trimming.onCut(shard.id);
                 backlog.proposal = new Unarchived.Proposal(base, loop.now());
                 pursueProposal(shard);
             });
@@ -267,7 +269,7 @@ public final class Archiver {
         long since = Objects.requireNonNullElse(backlog.waitingSince, loop.now());
         backlog.waitingSince = since;
         // The event's own time survives a change of leader, and this node's clock a leader whose time was wrong.
-        return !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes()
+        return !backlog.flushes.isEmpty() || waitingBytes(shard, backlog) >= volumeBytes() || trimming.isPressed(shard)
                 || loop.now() - since >= HOUR_NANOS
                 || TimeUnit.MILLISECONDS.toNanos(waitingMillis(backlog)) >= HOUR_NANOS;
     }
@@ -351,7 +353,9 @@ public final class Archiver {
     }
 
     public ArchiveReport report() {
-        String own = loop.now() - troubleAt < TROUBLE_NANOS ? trouble : "";
+        String own = loop.now() - troubleAt < TROUBLE_NANOS && !trouble.isEmpty()
+                ? trouble
+                : shards.histories.health.trouble();
         return new ArchiveReport(own.isEmpty() ? publisher.progress().trouble() : own, publisher.progress().version(),
                 shards.all().stream().filter(shard -> shard.id != Shards.DIRECTORY && led.containsKey(shard.id))
                         .map(shard -> report(shard, backlog(shard))).toList());

@@ -214,7 +214,7 @@ public final class DirectoryWriter {
         List<Entry> entries = new ArrayList<>();
         try {
             for (long index = after + 1; index <= Math.min(through, after + Delta.MAX_ENTRIES / 16); index++) {
-                entries.add(Pages.entry(loop.store, Shards.DIRECTORY, index));
+                entries.add(Pages.entry(shards.histories.local, Shards.DIRECTORY, index));
                 if (entries.getLast().body() instanceof EventBatch) {
                     break;
                 }

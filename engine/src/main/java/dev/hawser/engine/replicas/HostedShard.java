@@ -261,6 +261,8 @@ public final class HostedShard implements Observer {
                 refuse.run();
             } else if (index == 0) {
                 awaitQuorumRead(deadline, give, refuse);
+            } else if (set.histories.needsResolving(id, index)) {
+                set.histories.resolve(id, index, give);
             } else if (index > committed) {
                 awaitCommit(index, deadline, give, refuse);
             } else {

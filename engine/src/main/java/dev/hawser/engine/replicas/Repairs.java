@@ -15,10 +15,12 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +43,17 @@ public final class Repairs {
     private int serving;
     private int checking;
     private int turn;
+    private BiConsumer<HostedShard, Long> onWanted = (_, _) -> {};
 
     public Repairs(Loop loop, ShardTable hosted, Flusher flusher) {
         this.loop = loop;
         this.hosted = hosted;
         this.flusher = flusher;
+    }
+
+    /** {@code listener} hears each second of each entry that no peer has yet supplied. */
+    public void tell(BiConsumer<HostedShard, Long> listener) {
+        onWanted = listener;
     }
 
     /** From any thread. */
@@ -82,6 +90,10 @@ public final class Repairs {
                 giveUpOn(place);
             } else {
                 ask(place);
+                HostedShard shard = hosted.get(place.shard);
+                if (shard != null) {
+                    onWanted.accept(shard, place.index);
+                }
             }
         }
         wantMore();
@@ -201,7 +213,8 @@ public final class Repairs {
     /** Who led the batch's term, as the first entry of that term in this log says; 0 if that cannot be read. */
     private int leaderOf(SealedBatch batch) {
         try {
-            long opening = 1;
+            StoredBase stored = loop.store.trims().base(batch.shard());
+            long opening = stored == null ? 1 : stored.trimmed().index() + 1;
             for (long end = batch.first().index(); opening < end;) {
                 long middle = (opening + end) >>> 1;
                 Store.Slot slot = loop.store.slot(batch.shard(), middle);
@@ -212,6 +225,9 @@ public final class Repairs {
                 }
             }
             Entry entry = opening == batch.first().index() ? batch.first() : loop.store.entry(batch.shard(), opening);
+            if (stored != null && stored.base().control().term() == batch.first().term()) {
+                entry = stored.base().control();
+            }
             return entry != null && entry.body() instanceof ControlEntry controlEntry
                     ? controlEntry.proof().ballot().candidate()
                     : 0;

@@ -9,6 +9,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.consensus.TailBudget;
 import dev.hawser.consensus.Timing;
 import dev.hawser.directory.Build;
+import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Heartbeat;
 import dev.hawser.engine.liveness.LeaderDemand;
@@ -33,6 +34,7 @@ import dev.hawser.protocol.trust.Membership;
 import dev.hawser.storage.Store;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class ReplicaHost implements Host, Peers {
     public final LeaderDemand leaderDemand;
     public final Succession succession;
 
+    final Histories histories;
     private final Loop loop;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
@@ -58,12 +61,14 @@ public final class ReplicaHost implements Host, Peers {
     private final Blocks blocks;
     private long nextBackgroundChangeAt;
     private long stallLoggedAt;
+    private BiConsumer<Integer, Integer> baseOffers = (_, _) -> {};
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
         this.linger = linger;
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
         this.loop = loop;
+        histories = new Histories(loop);
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;
@@ -231,7 +236,22 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public @Nullable Position storedPosition(int shard, long index) {
         Store.Slot slot = loop.store.slot(shard, index);
-        return slot == null ? null : slot.position();
+        return slot == null ? histories.trimmedPosition(shard, index) : slot.position();
+    }
+
+    @Override
+    public long trimmed(int shard) {
+        return loop.store.trims().trimmed(shard);
+    }
+
+    @Override
+    public void offerBase(int shard, int node) {
+        loop.later(() -> baseOffers.accept(shard, node));
+    }
+
+    /** {@code offers} takes a shard and a member. */
+    public void offerBasesWith(BiConsumer<Integer, Integer> offers) {
+        baseOffers = offers;
     }
 
     @Override

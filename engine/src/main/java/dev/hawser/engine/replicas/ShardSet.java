@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.engine.flow.FairQueue;
+import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
@@ -30,6 +31,7 @@ public final class ShardSet {
     private final Function<HostedShard, HostedShard.Listener> listeners;
     public final FailureDetector failureDetector;
     public final ReplicaHost host;
+    public final Histories histories;
     public final Waits waits;
     public final Timers timers;
     public final Repairs repairs;
@@ -50,6 +52,7 @@ public final class ShardSet {
         this.listeners = shard -> listeners.apply(shard, this);
         this.failureDetector = failureDetector;
         this.host = host;
+        histories = host.histories;
         this.repairs = repairs;
         waits = new Waits(loop);
         fairQueue = new FairQueue(loop.settings, loop::now,
@@ -147,6 +150,14 @@ public final class ShardSet {
 
     private @Nullable Rejection deliver(HostedShard shard, Verified verified, Message.ForShard message) {
         return switch (message) {
+            case Message.CosignRequest ask when histories.needsResolving(shard.id, ask.body().position().index()) -> {
+                histories.resolve(shard.id, ask.body().position().index(), () -> {
+                    if (!shard.isDropped()) {
+                        shard.replica.receive(verified);
+                    }
+                });
+                yield null;
+            }
             case Message.RepairRequest repairRequest -> {
                 repairs.onRepairRequest(verified.from().node(), shard.id, repairRequest.index(), false);
                 yield null;

@@ -1,9 +1,10 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.engine.history.History;
+import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
-import dev.hawser.storage.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param repeats whether an entry has one of the append's event ids
  */
 record AppendLookup(long committed, long version, boolean repeats) {
-    static AppendLookup of(Store store, HostedShard shard, UnsequencedAppend unsequenced) {
+
+    /** {@code earlier} is an outdated lookup of the same events. What it found of the ids still holds. */
+    static AppendLookup of(History history, HostedShard shard, UnsequencedAppend unsequenced,
+            @Nullable AppendLookup earlier) {
         long committed = shard.committed();
-        boolean repeats = false;
-        for (int i = 0; !repeats && i < unsequenced.eventKeys().size(); i++) {
-            repeats = store.findEvent(shard.id, unsequenced.eventKeys().get(i)) != 0;
-        }
-        return new AppendLookup(committed, store.head(shard.id, unsequenced.streamKey()).version(), repeats);
+        boolean repeats = (earlier != null && earlier.repeats)
+                || history.holdsAnyOf(shard.id, unsequenced, earlier == null ? 0 : earlier.committed);
+        return new AppendLookup(committed, history.head(shard.id, unsequenced.streamKey()).version(), repeats);
     }
 
-    /** From any thread. Damage is left for the loop to find. */
-    static @Nullable AppendLookup ahead(Store store, HostedShard shard, UnsequencedAppend unsequenced) {
+    /** From any thread. Damage, and what needs the archive, are left for the loop to find. */
+    static @Nullable AppendLookup ahead(History history, HostedShard shard, UnsequencedAppend unsequenced) {
         try {
-            return of(store, shard, unsequenced);
-        } catch (DamagedException e) {
+            return of(history, shard, unsequenced, null);
+        } catch (DamagedException | NeedsArchiveException e) {
             return null;
         }
     }

@@ -7,6 +7,9 @@ import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.flow.Quotas;
+import dev.hawser.engine.history.Histories;
+import dev.hawser.engine.history.History;
+import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
@@ -94,7 +97,7 @@ public final class Appends implements HostedShard.Listener {
         }
         if (shard.isDropped() || !shard.replica.takesProposals()) {
             redirect(append);
-        } else if (!isRepeat(append) && !isFrozen(append)) {
+        } else if (isLookedUp(append) && !isRepeat(append) && !isFrozen(append)) {
             PendingAppend newest = proposals.newest(append.unsequenced.streamKey());
             long version = newest != null ? newest.lastVersion : committedVersion(append);
             if (append.expectedVersion == Request.Append.ANY_VERSION || append.expectedBeforeUnsequenced() == version) {
@@ -116,6 +119,25 @@ public final class Appends implements HostedShard.Listener {
         return frozen;
     }
 
+    /** Returns false if that takes the archive, in which case the append comes back once it is done. */
+    private boolean isLookedUp(PendingAppend append) {
+        try {
+            lookup(append);
+            return true;
+        } catch (NeedsArchiveException older) {
+            if (loop.now() - append.deadline > 0) {
+                append.answer(Histories.ARCHIVE_FAILED);
+                return false;
+            }
+            Pages.serveFromArchive(shard, set, append, history -> {
+                append.lookup = AppendLookup.of(history, shard, append.unsequenced, append.lookup);
+                loop.post(() -> submit(append));
+                return null;
+            });
+            return false;
+        }
+    }
+
     /** Applies the rules that depend on what the stream holds. */
     private void admit(PendingAppend append, @Nullable PendingAppend newest, long version) {
         String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
@@ -126,13 +148,14 @@ public final class Appends implements HostedShard.Listener {
         } else if (newest != null) {
             retryAfter(newest, append);
         } else {
-            loop.platform.offload(false, () -> Pages.serve(shard, set, append, () -> checkSave(append, version)));
+            loop.platform.offload(false,
+                    () -> Pages.serve(shard, set, append, history -> checkSave(history, append, version)));
         }
     }
 
     /** Returns the refusal, or null if the save goes back to the loop. */
-    private @Nullable Reply checkSave(PendingAppend save, long version) {
-        Reply refusal = PositionSaves.refusal(loop, shard.id, save, version);
+    private @Nullable Reply checkSave(History history, PendingAppend save, long version) {
+        Reply refusal = PositionSaves.refusal(loop, history, shard.id, save, version);
         if (refusal == null) {
             save.checkedAgainst = version;
             loop.post(() -> submit(save));
@@ -150,7 +173,7 @@ public final class Appends implements HostedShard.Listener {
 
     private AppendLookup lookup(PendingAppend append) {
         if (append.lookup == null || !stillHold(append.lookup, append.unsequenced)) {
-            append.lookup = AppendLookup.of(loop.store, shard, append.unsequenced);
+            append.lookup = AppendLookup.of(set.histories.local, shard, append.unsequenced, append.lookup);
         }
         return append.lookup;
     }
@@ -201,7 +224,7 @@ public final class Appends implements HostedShard.Listener {
                 }
             });
         } else if (repeats) {
-            compare(append, new Overlap(loop.store, shard.id, shard.committed(), append.unsequenced, append.stored),
+            compare(append, new Overlap(shard.id, shard.committed(), append.unsequenced, append.stored),
                     false);
         }
         return repeats;
@@ -209,8 +232,8 @@ public final class Appends implements HostedShard.Listener {
 
     /** Away from the loop, a page at a time, so that a long comparison takes turns with reads. */
     private void compare(PendingAppend append, Overlap overlap, boolean bulk) {
-        loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, () -> {
-            if (overlap.advance()) {
+        loop.platform.offload(bulk, () -> Pages.serve(shard, set, append, history -> {
+            if (overlap.advance(history)) {
                 return conclude(append, overlap);
             }
             compare(append, overlap, true);
@@ -232,7 +255,7 @@ public final class Appends implements HostedShard.Listener {
         }
         append.stored = overlap.prefix();
         append.unsequenced = rest;
-        append.lookup = AppendLookup.ahead(loop.store, shard, rest);
+        append.lookup = AppendLookup.ahead(set.histories.local, shard, rest);
         loop.post(() -> submit(append));
         return null;
     }

@@ -4,11 +4,11 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.engine.history.History;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
-import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Overlap {
     private static final int NAMED_IDS = 5;
 
-    private final Store store;
     private final int shard;
     private final long committed;
     private final UnsequencedAppend unsequenced;
@@ -38,8 +37,8 @@ final class Overlap {
      * @param committed entries after it are ignored, so that all the lookups see one state of the log
      * @param prefix the events that came before this append's in the request, and are known to be stored
      */
-    Overlap(Store store, int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
-        this.store = store;
+    Overlap(int shard, long committed, UnsequencedAppend unsequenced, @Nullable StoredPrefix prefix) {
+
         this.shard = shard;
         this.committed = committed;
         this.unsequenced = unsequenced;
@@ -48,10 +47,12 @@ final class Overlap {
     }
 
     /** Reads about a page of entries, since each id may be in a large one. Returns whether all are compared. */
-    boolean advance() {
+    boolean advance(History history) {
+        List<byte[]> ids = unsequenced.eventIds();
         Entry entry = null;
         for (long bytes = 0; compared < unsequenced.eventKeys().size(); compared++) {
-            long index = store.findEvent(shard, unsequenced.eventKeys().get(compared));
+            long index = history.findEvent(shard, unsequenced.streamKey(), unsequenced.eventKeys().get(compared),
+                    ids.get(compared));
             if (index == 0 || index > committed) {
                 firstNew = Math.min(firstNew, compared);
                 continue;
@@ -60,7 +61,7 @@ final class Overlap {
                 if (bytes >= Limits.PAGE_BYTES) {
                     return false;
                 }
-                entry = Pages.entry(store, shard, index);
+                entry = Pages.entry(history, shard, index);
                 bytes += entry.body().weight();
             }
             compareWith(entry);

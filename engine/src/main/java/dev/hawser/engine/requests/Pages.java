@@ -6,7 +6,11 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.history.Histories;
+import dev.hawser.engine.history.History;
+import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -24,7 +28,7 @@ import dev.hawser.storage.StoreReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the replies to reads from committed entries. It waits for the disk if its store does, so it never runs on the loop. */
@@ -47,13 +51,33 @@ public final class Pages {
     }
 
     /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
-    static void serve(HostedShard shard, ShardSet set, Pending pending, Supplier<@Nullable Reply> build) {
+    static void serve(HostedShard shard, ShardSet set, Pending pending, Function<History, @Nullable Reply> build) {
+        serve(shard, set, pending, build, set.histories.local);
+    }
+
+    /** The same on the archive's threads, where {@link #serve} begins again whatever turns out to need them. */
+    static void serveFromArchive(HostedShard shard, ShardSet set, Pending pending,
+            Function<History, @Nullable Reply> build) {
+        if (!set.histories.fetch(pending.payer(), history -> serve(shard, set, pending, build, history))) {
+            pending.answer(Histories.TOO_MANY);
+        }
+    }
+
+    private static void serve(HostedShard shard, ShardSet set, Pending pending,
+            Function<History, @Nullable Reply> build,
+            History history) {
         Reply reply;
         try {
             if (!pending.isStillAllowed()) {
                 return;
             }
-            reply = build.get();
+            reply = build.apply(history);
+        } catch (NeedsArchiveException older) {
+            serveFromArchive(shard, set, pending, build);
+            return;
+        } catch (StoreException failure) {
+            set.histories.health.failed(failure);
+            reply = Histories.ARCHIVE_FAILED;
         } catch (DamagedException damage) {
             if (!shard.isDropped()) {
                 set.repairs.found(damage);
@@ -71,8 +95,8 @@ public final class Pages {
     }
 
     /** An entry that an index names. If it is not there, the replica has been dropped or the index is wrong. */
-    public static Entry entry(Store store, int shard, long index) {
-        return indexed(shard, index == 0 ? null : store.entry(shard, index));
+    public static Entry entry(History history, int shard, long index) {
+        return indexed(shard, index == 0 ? null : history.entry(shard, index));
     }
 
     private EntryView view(int shard, long index) {

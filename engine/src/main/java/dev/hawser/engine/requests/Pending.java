@@ -3,11 +3,12 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
+import dev.hawser.pools.Payer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request that has passed {@link RequestHandler}, and is answered exactly once. One thread has it at a time. */
-class Pending {
+abstract class Pending {
     private final Directory directory;
     private final @Nullable String key;
     private final long checkedAtVersion;
@@ -21,6 +22,9 @@ class Pending {
         this.checkedAtVersion = checkedAtVersion;
         this.reply = reply;
     }
+
+    /** Whose turn it takes at the archive. */
+    abstract Payer payer();
 
     final void answer(Reply answer) {
         if (!answered) {

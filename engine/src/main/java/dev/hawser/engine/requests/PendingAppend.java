@@ -75,4 +75,9 @@ public final class PendingAppend extends Pending {
     long expectedBeforeUnsequenced() {
         return stored == null ? expectedVersion : stored.expectedByRest(expectedVersion);
     }
+
+    @Override
+    Payer payer() {
+        return tenant != null ? tenant : Payer.OPERATORS;
+    }
 }

@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
+import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
 import java.util.function.Consumer;
@@ -24,6 +25,11 @@ final class PendingRead extends Pending {
     }
 
     /** Gives back what the page held, at once, for another page to use. */
+    @Override
+    Payer payer() {
+        return reservation.payer();
+    }
+
     Reply.Failure outOfMemory() {
         mayKeep(0);
         return reservation.refusal(Resource.BYTES);

@@ -5,6 +5,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -23,7 +24,7 @@ final class PositionSaves {
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */
-    static Reply.@Nullable Failure refusal(Loop loop, int shard, PendingAppend save, long version) {
+    static Reply.@Nullable Failure refusal(Loop loop, History history, int shard, PendingAppend save, long version) {
         UnsequencedAppend unsequenced = save.unsequenced;
         String cluster = loop.cluster().toString();
         Cursor next = decode(unsequenced.events().getFirst().text(),
@@ -37,7 +38,7 @@ final class PositionSaves {
         }
         // Only a caller who has seen what the position holds can name its version.
         boolean deliberate = save.expectedVersion != Request.Append.ANY_VERSION;
-        Cursor saved = decode(savedText(loop, shard, unsequenced, version),
+        Cursor saved = decode(savedText(history, shard, unsequenced, version),
                 new Cursor.Feed(cluster, unsequenced.tenant(), next.feed().stream()));
         if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
             return badToken("this position holds a cursor of another feed; give each feed's position its own name");
@@ -58,9 +59,9 @@ final class PositionSaves {
         return cursor != null ? cursor : Cursor.decode(text, new Cursor.Feed(likely.cluster(), null, null));
     }
 
-    private static String savedText(Loop loop, int shard, UnsequencedAppend unsequenced, long version) {
-        long index = loop.store.findVersion(shard, unsequenced.streamKey(), version);
-        if (Pages.entry(loop.store, shard, index).body() instanceof EventBatch eventBatch
+    private static String savedText(History history, int shard, UnsequencedAppend unsequenced, long version) {
+        long index = history.findVersion(shard, unsequenced.streamKey(), version);
+        if (Pages.entry(history, shard, index).body() instanceof EventBatch eventBatch
                 && eventBatch.unsequenced().streamKey().equals(unsequenced.streamKey())
                 && eventBatch.lastVersion() == version) {
             return eventBatch.unsequenced().events().getLast().text();

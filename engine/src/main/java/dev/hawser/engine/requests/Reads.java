@@ -4,6 +4,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -13,6 +14,7 @@ import dev.hawser.protocol.log.Token;
 import dev.hawser.storage.NotInMemoryException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,24 +31,25 @@ final class Reads {
 
     private final ShardSet set;
     private final Loop loop;
-    private final Pages pages;
 
     Reads(ShardSet set) {
         this.set = set;
         loop = set.loop;
-        pages = new Pages(loop, loop.store);
+
     }
 
     /** From any thread. A token read of a replica that is far enough on never visits the loop. */
     void read(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant, @Nullable Token token) {
         Token own = token != null && token.shard() == shard.id ? token : null;
-        Supplier<@Nullable Reply> page = () -> pages.read(shard.id, read, tenant, own, pending);
+        Function<History, @Nullable Reply> page = history -> pages(history).read(shard.id, read, tenant, own, pending);
         Runnable serve = () -> offload(shard, pending,
-                () -> pages.isScan(shard.id, read, tenant) ? scanLater(shard, pending, page) : page.get());
+                history -> pages(history).isScan(shard.id, read, tenant)
+                        ? scanLater(shard, pending, page)
+                        : page.apply(history));
         if (own == null) {
             loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), serve, shard::refusal));
         } else if (shard.isAnswering() && shard.committed() >= own.position().index()) {
-            Pages.serve(shard, set, pending, () -> fromMemory(shard, pending, read, tenant, own, serve));
+            Pages.serve(shard, set, pending, _ -> fromMemory(shard, pending, read, tenant, own, serve));
         } else {
             loop.post(() -> whenCommitted(shard, pending, own.position().index(), loop.timeouts.tokenWait(), serve,
                     () -> pending.refuse(ErrorCode.BEHIND, "this replica has not reached the token's entry")));
@@ -68,11 +71,15 @@ final class Reads {
         return null;
     }
 
+    private Pages pages(History history) {
+        return new Pages(loop, history);
+    }
+
     private static boolean hasFewReads(PendingRead pending) {
         return pending.reservation.payersTotal(Resource.READS) <= FEW_READS;
     }
 
-    private void offload(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
+    private void offload(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
         if (hasFewReads(pending)) {
             loop.platform.offload(false, () -> Pages.serve(shard, set, pending, build));
         } else {
@@ -80,13 +87,13 @@ final class Reads {
         }
     }
 
-    private void inTurn(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> build) {
+    private void inTurn(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> build) {
         loop.platform.offload(pending.reservation.payer(), () -> Pages.serve(shard, set, pending,
-                () -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.get()));
+                history -> pending.reservation.isPayerOutOfMemory() ? pending.outOfMemory() : build.apply(history)));
     }
 
     /** Returns the refusal, if the payer has too many long pages under way. */
-    private @Nullable Reply scanLater(HostedShard shard, PendingRead pending, Supplier<@Nullable Reply> page) {
+    private @Nullable Reply scanLater(HostedShard shard, PendingRead pending, Function<History, @Nullable Reply> page) {
         if (!pending.reservation.add(Resource.BULK_READS, 1)) {
             return pending.reservation.refusal(Resource.BULK_READS);
         }
@@ -97,7 +104,7 @@ final class Reads {
     /** From any thread. */
     void streams(HostedShard shard, PendingRead pending, Request.Streams request, Tenant tenant) {
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
-                () -> inTurn(shard, pending, () -> StreamLists.page(loop.store, request, tenant, pending)),
+                () -> inTurn(shard, pending, history -> StreamLists.page(history, request, tenant, pending)),
                 shard::refusal));
     }
 
@@ -123,7 +130,8 @@ final class Reads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after, boolean proven) {
-        inTurn(read.shard, read.pending, () -> {
+        inTurn(read.shard, read.pending, history -> {
+            Pages pages = pages(history);
             if (!pages.holds(read.shard, read.feed.seen())) {
                 return Objects.requireNonNullElse(
                         LostInRestore.of(loop.directory.eras(), read.shard.id, read.feed.seen()), Pages.OTHER_HISTORY);
@@ -158,7 +166,7 @@ final class Reads {
             if (shard.committed() > empty.through()) {
                 scan(read, empty.through(), true);
             } else {
-                Pages.serve(shard, set, read.pending, () -> empty);
+                Pages.serve(shard, set, read.pending, _ -> empty);
             }
         };
         if (shard.isAnswering() && shard.currency.isProvenAt(read.currentAt)) {

@@ -242,7 +242,7 @@ public final class RequestHandler {
         }
         PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, version, reply);
         try {
-            pending.lookup = AppendLookup.ahead(loop.store, shard, pending.unsequenced);
+            pending.lookup = AppendLookup.ahead(shards.histories.local, shard, pending.unsequenced);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return null;

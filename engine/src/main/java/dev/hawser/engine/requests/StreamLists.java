@@ -5,11 +5,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StreamHead;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.engine.history.History;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
-import dev.hawser.storage.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ final class StreamLists {
                 : "that shard is not one of the tenant's";
     }
 
-    static Reply page(Store store, Request.Streams request, Tenant tenant, PendingRead pending) {
+    static Reply page(History store, Request.Streams request, Tenant tenant, PendingRead pending) {
         List<String> names = names(store, request, tenant.id());
         List<StreamHead> heads = names.stream().limit(request.limit()).map(name -> new StreamHead(name,
                 store.head(request.shard(), UnsequencedAppend.streamKey(tenant.id(), name)).version())).toList();
@@ -42,7 +42,7 @@ final class StreamLists {
     }
 
     /** One more than the limit, if there are so many. Reserved names are only for a prefix that asks for them. */
-    private static List<String> names(Store store, Request.Streams request, Id128 tenantId) {
+    private static List<String> names(History store, Request.Streams request, Id128 tenantId) {
         int wanted = request.limit() + 1;
         // No name lies between one and itself with a zero added.
         byte[] from = later(utf8(request.prefix()), utf8(request.after() + "\0"));

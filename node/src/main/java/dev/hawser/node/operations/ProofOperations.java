@@ -6,13 +6,17 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.history.Histories;
+import dev.hawser.engine.history.History;
 import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.pools.Footprint;
+import dev.hawser.pools.Payer;
 import dev.hawser.pools.Resource;
 import dev.hawser.proof.End;
 import dev.hawser.proof.ExportPage;
@@ -32,8 +36,12 @@ import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -98,10 +106,13 @@ public final class ProofOperations {
         // After a fresh commit, an event that is not here is not anywhere.
         freshCommit(shard);
         Id128 streamKey = UnsequencedAppend.streamKey(tenant.id(), stream);
-        long index = id == null
-                ? engine.store().findVersion(shard, streamKey, version)
-                : engine.store().findEvent(shard, UnsequencedAppend.eventKey(streamKey, id));
-        Entry entry = index == 0 ? null : engine.store().entry(shard, index);
+        long wanted = version;
+        long index = await(engine.histories().read(Payer.tenant(tenant.name()), history -> id == null
+                ? history.findVersion(shard, streamKey, wanted)
+                : history.findEvent(shard, streamKey, UnsequencedAppend.eventKey(streamKey, id),
+                        id.getBytes(StandardCharsets.UTF_8))));
+        Entry entry = await(engine.histories().read(Payer.tenant(tenant.name()),
+                history -> Optional.ofNullable(history.entry(shard, index)))).orElse(null);
         if (entry == null || !(entry.body() instanceof EventBatch eventBatch)) {
             // A replica that has left since also finds nothing, and this refuses in that case.
             freshCommit(shard);
@@ -162,17 +173,30 @@ public final class ProofOperations {
         long last = in.number();
         WireReader.require(first >= 1 && first <= last && last <= covering.position().index(), "bad range");
         // A client learns the hashes of committed entries only, so this keeps uncommitted ones from it.
-        Store.Slot slot = engine.store().slot(shard, covering.position().index());
+        Payer payer = Payer.tenant(tenant.name());
+        Store.Slot slot = await(engine.histories().read(payer,
+                history -> Optional.ofNullable(history.slot(shard, covering.position().index())))).orElse(null);
         if (slot == null || !slot.position().equals(covering.position())) {
             throw refusal(ErrorCode.BEHIND, "this node does not hold that entry of shard " + shard);
         }
         Operations.reserveProof();
-        return Operations.inTurn(PAGE_BYTES,
-                () -> ExportPage.encode(index -> batch(shard, index), tenant.id(), first, last));
+        return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer,
+                history -> ExportPage.encode(index -> batch(history, shard, index), tenant.id(), first, last))));
     }
 
-    private SealedBatch batch(int shard, long index) {
-        SealedBatch batch = engine.store().run(shard, index);
+    private static <T> T await(CompletableFuture<T> read) {
+        try {
+            return read.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof StoreException) {
+                throw new RequestRefusedException(Histories.ARCHIVE_FAILED);
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static SealedBatch batch(History history, int shard, long index) {
+        SealedBatch batch = history.run(shard, index);
         if (batch == null) {
             throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
         }

@@ -74,6 +74,11 @@ public final class EntryView {
         return stream;
     }
 
+    /** 0 for a control entry. */
+    public long timeMillis() {
+        return timeMillis;
+    }
+
     public long firstVersion() {
         return firstVersion;
     }

@@ -1,0 +1,68 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.StoredBase;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** As leader: tells a member that lacks trimmed entries where to start, with the proof that members in force agree. */
+final class BaseOffers {
+    private final ShardSet set;
+    private final Loop loop;
+    private final Proofs proofs;
+
+    BaseOffers(ShardSet set, Proofs proofs) {
+        this.set = set;
+        loop = set.loop;
+        this.proofs = proofs;
+    }
+
+    /** A recent certificate is proof enough, and needs no majority to be up: the member may be needed for one. */
+    void offer(int id, int node) {
+        HostedShard shard = set.get(id);
+        StoredBase stored = loop.store.trims().base(id);
+        if (shard == null || stored == null) {
+            return;
+        }
+        ArchiveCertificate newest = shard.replica.log().archived();
+        boolean committedIsNewest = newest != null && newest.through() >= stored.certificate().through();
+        ArchiveCertificate certificate = newest != null && committedIsNewest ? newest : stored.certificate();
+        if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
+            set.host.send(node, new Message.BaseOffer(shard.id, certificate));
+        } else if (committedIsNewest) {
+            long index = shard.replica.log().committedControlIndex();
+            loop.<@Nullable SealedBatch>offload(() -> read(shard.id, index), control -> link(shard, node, control));
+        }
+    }
+
+    boolean areInForce(int shard, int generation, List<Seal> seals) {
+        return generation >= loop.directory.settledGeneration(shard) && seals.stream().noneMatch(proofs::isRetired);
+    }
+
+    private @Nullable SealedBatch read(int shard, long index) {
+        try {
+            return loop.store.run(shard, index);
+        } catch (DamagedException damage) {
+            set.repairs.found(damage);
+            return null;
+        }
+    }
+
+    private void link(HostedShard shard, int node, @Nullable SealedBatch control) {
+        if (control != null && !shard.isDropped()) {
+            shard.replica.checkpoint(control.end(), checkpoint -> {
+                if (checkpoint != null) {
+                    set.host.send(node, new Message.LinkedBaseOffer(shard.id, control, checkpoint));
+                }
+            });
+        }
+    }
+}

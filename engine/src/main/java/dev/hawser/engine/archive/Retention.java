@@ -1,0 +1,87 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.protocol.log.EntryView;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.Trims;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How much of its log a node keeps: the newest bytes, and of those only the entries since a time, if that is not 0.
+ * Asking it may wait for the disk.
+ */
+record Retention(long bytes, long sinceMillis) {
+    private static final long KEPT_MILLIS = TimeUnit.DAYS.toMillis(3);
+    /** With its index, that much log fills the disk to about 70%. */
+    private static final double KEPT_SHARE = 0.65;
+    /** Each trim writes a base, so it takes this part of what is kept at once. */
+    private static final int STEPS = 16;
+
+    static Retention of(Loop loop) throws IOException {
+        long room = (long) (KEPT_SHARE * loop.store.trims().roomBytes());
+        long chosen = loop.settings.localRetentionBytes();
+        return chosen > 0
+                ? new Retention(Math.min(chosen, room), 0)
+                : new Retention(room, loop.platform.wallMillis() - KEPT_MILLIS);
+    }
+
+    /**
+     * @param trimTo the end of a stored run that is certified and need not be kept, or 0
+     * @param overdue whether entries that are not certified are as old, and so hold on to their segments
+     */
+    record Verdict(long trimTo, boolean overdue) {}
+
+    Verdict judge(Store store, int shard, long certified) {
+        Trims trims = store.trims();
+        long trimmed = trims.trimmed(shard);
+        long old = trims.lastOlderThan(shard, bytes) > trimmed
+                ? trims.lastOlderThan(shard, bytes - bytes / STEPS)
+                : trimmed;
+        if (sinceMillis > 0 && certified > old) {
+            old = lastBefore(store, shard, old, certified, sinceMillis);
+        }
+        return new Verdict(runEndBy(store, shard, Math.min(old, certified)),
+                firstEvent(store, shard, certified + 1, old) != 0);
+    }
+
+    private static long firstEvent(Store store, int shard, long from, long through) {
+        for (long index = from; index <= through; index++) {
+            Store.Slot slot = store.slot(shard, index);
+            if (slot != null && slot.owner() != 0) {
+                return index;
+            }
+        }
+        return 0;
+    }
+
+    /** Leaders' clocks need not agree, so this is about right, and only ever decides how much is kept. */
+    private static long lastBefore(Store store, int shard, long after, long through, long millis) {
+        if (timeFrom(store, shard, after + 1, through) >= millis) {
+            return after;
+        }
+        long low = after;
+        for (long high = through; low < high;) {
+            long middle = (low + high + 1) >>> 1;
+            if (timeFrom(store, shard, middle, through) < millis + KEPT_MILLIS / STEPS) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private static long timeFrom(Store store, int shard, long from, long through) {
+        long index = firstEvent(store, shard, from, through);
+        EntryView entry = index == 0 ? null : store.view(shard, index);
+        return entry == null ? Long.MAX_VALUE : entry.timeMillis();
+    }
+
+    /** A record is kept or given up whole. Returns 0 if no stored run ends by that index. */
+    private static long runEndBy(Store store, int shard, long index) {
+        Store.Span span = store.span(shard, index);
+        long end = span == null ? 0 : span.last() == index ? index : span.first() - 1;
+        return end > store.trims().trimmed(shard) ? end : 0;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.hawser.engine.archive;
+
+import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.HostedShard;
+import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.Urgency;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Decides when each of a node's replicas is trimmed, or starts from a base. See {@code docs/internals/archive.md}. */
+final class Trimming {
+    private static final int SHARDS_A_SECOND = 256;
+
+    private record Asked(HostedShard shard, long certified) {}
+
+    private final ShardSet set;
+    private final Loop loop;
+    private final Trimmer trimmer;
+    private final BaseOffers offers;
+    /** The shards whose unarchived events are as old as what is trimmed. */
+    private final BitSet overdue = new BitSet();
+    private int lookedThrough = Shards.DIRECTORY;
+    private boolean looking;
+    private int hosted;
+
+    Trimming(ShardSet set, Proofs proofs, Publisher publisher) {
+        this.set = set;
+        loop = set.loop;
+        trimmer = new Trimmer(set, publisher);
+        offers = new BaseOffers(set, proofs);
+        set.host.offerBasesWith(offers::offer);
+    }
+
+    static long certified(HostedShard shard) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        return newest == null ? 0 : newest.through();
+    }
+
+    /** Whether a leader should cut a volume now, whatever its size, to give disk space back. */
+    boolean isPressed(HostedShard shard) {
+        return overdue.get(shard.id)
+                || shard.replica.log().configuration().voters().stream().anyMatch(set.host::diskFull);
+    }
+
+    void eachSecond() {
+        set.repairs.tell(this::onDamage);
+        trimmer.eachSecond(set.all().size() < hosted);
+        hosted = set.all().size();
+        if (!looking) {
+            List<Asked> next = set.all().stream().filter(shard -> shard.id > lookedThrough)
+                    .sorted(Comparator.comparingInt(shard -> shard.id)).limit(SHARDS_A_SECOND)
+                    .map(shard -> new Asked(shard, certified(shard))).toList();
+            lookedThrough = next.size() < SHARDS_A_SECOND ? Shards.DIRECTORY : next.getLast().shard.id;
+            looking = true;
+            loop.offload(Urgency.INDEX, () -> judge(next), verdicts -> {
+                looking = false;
+                verdicts.forEach(this::act);
+            });
+        }
+    }
+
+    private Map<Asked, Retention.Verdict> judge(List<Asked> asked) {
+        Map<Asked, Retention.Verdict> verdicts = new LinkedHashMap<>();
+        try {
+            Retention retention = Retention.of(loop);
+            for (Asked each : asked) {
+                try {
+                    verdicts.put(each, retention.judge(loop.store, each.shard.id, each.certified));
+                } catch (DamagedException damage) {
+                    set.repairs.found(damage);
+                }
+            }
+        } catch (IOException e) {
+            // The store will meet the same fault, and report it.
+        }
+        return verdicts;
+    }
+
+    private void act(Asked asked, Retention.Verdict verdict) {
+        overdue.set(asked.shard.id, verdict.overdue());
+        if (verdict.trimTo() > 0 && !asked.shard.isDropped()) {
+            trimmer.trim(asked.shard, verdict.trimTo());
+        }
+    }
+
+    /** What was true of the last volume says nothing of the next. */
+    void onCut(int shard) {
+        overdue.clear(shard);
+    }
+
+    void onOffer(HostedShard shard, int from, Message.BaseOffer offer) {
+        ArchiveCertificate certificate = offer.certificate();
+        onOffer(shard, from, certificate, certificate.statement().generation(), certificate.seals());
+    }
+
+    void onOffer(HostedShard shard, int from, Message.LinkedBaseOffer offer) {
+        onOffer(shard, from, Objects.requireNonNull(((ControlEntry) offer.control().last().body()).archived()),
+                offer.checkpoint().body().generation(), offer.checkpoint().seals());
+    }
+
+    private void onOffer(HostedShard shard, int from, ArchiveCertificate certificate, int generation,
+            List<Seal> proof) {
+        if (from == shard.replica.leader() && loop.platform.archive() != null) {
+            trimmer.onOffer(shard, certificate, () -> offers.areInForce(shard.id, generation, proof));
+        }
+    }
+
+    /** Every peer may have trimmed a damaged entry, so a replica that gets no copy trims it too. */
+    private void onDamage(HostedShard shard, long index) {
+        Store.Span span = index <= certified(shard) ? loop.store.span(shard.id, index) : null;
+        if (span != null) {
+            trimmer.trim(shard, span.last());
+        }
+    }
+}

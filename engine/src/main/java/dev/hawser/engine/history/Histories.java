@@ -1,0 +1,139 @@
+package dev.hawser.engine.history;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.archive.pages.PageCache;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.pools.Payer;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Position;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoredBase;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a node's readers of archived history share: the caches, and the queue for the archive's threads. */
+public final class Histories {
+    public static final Reply.Failure ARCHIVE_FAILED = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this needs the archive, which has failed or has given something that does not verify");
+    public static final Reply.Failure TOO_MANY = Reply.Failure.burst("too many requests wait for the archive");
+
+    private static final int MOST_POSITIONS = 256;
+
+    private record Place(Hash base, long index) {}
+
+    /** Never waits for the archive, and throws {@link NeedsArchiveException} instead. */
+    public final History local;
+    public final ArchiveHealth health;
+    final Loop loop;
+    final PageCache indexPages;
+    final PageCache volumePages;
+    /** The shards whose copy of their streams' heads has failed its check. */
+    public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
+    /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
+    private final LinkedHashMap<Place, Position> positions = new LinkedHashMap<>();
+
+    public Histories(Loop loop) {
+        this.loop = loop;
+        health = new ArchiveHealth(loop);
+        indexPages = new PageCache(loop.settings.tailBytes() / 4);
+        volumePages = new PageCache(loop.settings.tailBytes() / 4);
+        local = new History(this, false);
+    }
+
+    /** Throws {@link StoreException} if this node knows of no archive, as while its directory is behind. */
+    public ShardObjects objects(int shard) {
+        ObjectStore store = loop.platform.archive();
+        if (store == null) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node knows of no archive");
+        }
+        return new ShardObjects(store, loop.cluster(), shard);
+    }
+
+    /** Runs a reader that may wait for the archive, in the payer's turn. Returns false if too many wait. */
+    public boolean fetch(Payer payer, Consumer<History> reader) {
+        return loop.platform.offloadArchive(payer, () -> reader.accept(new History(this, true)));
+    }
+
+    /**
+     * For a thread that may wait, and that holds up nobody else meanwhile. The reader is run here, and once more on the
+     * archive's threads if it needs them.
+     */
+    public <T> CompletableFuture<T> read(Payer payer, Function<History, T> reader) {
+        try {
+            return CompletableFuture.completedFuture(reader.apply(local));
+        } catch (NeedsArchiveException older) {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            if (!fetch(payer, history -> complete(result, () -> reader.apply(history)))) {
+                result.completeExceptionally(new StoreException(StoreException.Kind.UNAVAILABLE, TOO_MANY.message()));
+            }
+            return result;
+        }
+    }
+
+    private <T> void complete(CompletableFuture<T> result, Supplier<T> work) {
+        try {
+            result.complete(work.get());
+        } catch (RuntimeException | InternalError e) {
+            if (e instanceof StoreException failure) {
+                health.failed(failure);
+            }
+            result.completeExceptionally(e);
+        }
+    }
+
+    /** The position of a trimmed entry, if it is the last of them or has just been {@link #resolve resolved}. */
+    public @Nullable Position trimmedPosition(int shard, long index) {
+        StoredBase stored = loop.store.trims().base(shard);
+        if (stored == null || index > stored.trimmed().index()) {
+            return null;
+        }
+        return index == stored.trimmed().index() ? stored.trimmed() : positions.get(place(stored, index));
+    }
+
+    private static Place place(StoredBase stored, long index) {
+        return new Place(stored.certificate().statement().base(), index);
+    }
+
+    public boolean needsResolving(int shard, long index) {
+        return index > 0 && index < loop.store.trims().trimmed(shard) && trimmedPosition(shard, index) == null;
+    }
+
+    /** Fetches a trimmed entry's position for the replica, which cannot wait. Then it runs the task, whatever happened. */
+    public void resolve(int shard, long index, Runnable then) {
+        boolean queued = fetch(Payer.OPERATORS, history -> {
+            try {
+                StoredBase stored = loop.store.trims().base(shard);
+                Store.Slot slot = history.slot(shard, index);
+                if (stored != null && slot != null) {
+                    loop.post(() -> remember(place(stored, index), slot.position()));
+                }
+            } catch (StoreException e) {
+                health.failed(e);
+            } catch (DamagedException e) {
+                // The store has failed, and says so itself.
+            }
+            loop.post(then);
+        });
+        if (!queued) {
+            then.run();
+        }
+    }
+
+    private void remember(Place place, Position position) {
+        positions.put(place, position);
+        if (positions.size() > MOST_POSITIONS) {
+            positions.pollFirstEntry();
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.hawser.engine.history;
+
+import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.pages.Source;
+import dev.hawser.archive.shard.ArchivedLog;
+import dev.hawser.archive.shard.StreamHead;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.Store;
+import dev.hawser.storage.StoreReads;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's whole log: what the store has, and before that what its base proves of the archive. Every lookup tries the
+ * store first and takes the base afterwards, so a trim between the two hides nothing.
+ *
+ * <p>One that may fetch is for a single reader, and may throw {@link StoreException}. Nothing that fails is taken for absent.
+ */
+public final class History implements StoreReads {
+    private static final Source NOTHING = (_, _, _) -> {
+        throw new NeedsArchiveException();
+    };
+
+    private final Histories shared;
+    private final Store store;
+    private final Trims trims;
+    private final boolean mayFetch;
+    private @Nullable ArchivedLog lastRead;
+
+    History(Histories shared, boolean mayFetch) {
+        this.shared = shared;
+        this.mayFetch = mayFetch;
+        store = shared.loop.store;
+        trims = store.trims();
+    }
+
+    @Override
+    public Store.@Nullable Slot slot(int shard, long index) {
+        Store.Slot slot = store.slot(shard, index);
+        ArchivedLog archived = slot == null ? holding(shard, index) : null;
+        if (archived == null) {
+            return slot;
+        }
+        ArchivedLog.Slot found = archived.slot(index);
+        return new Store.Slot(found.position(), found.owner());
+    }
+
+    @Override
+    public @Nullable EntryView view(int shard, long index) {
+        EntryView view = store.view(shard, index);
+        ArchivedLog archived = view == null ? holding(shard, index) : null;
+        return archived == null ? view : archived.view(index);
+    }
+
+    public @Nullable Entry entry(int shard, long index) {
+        Entry entry = store.entry(shard, index);
+        ArchivedLog archived = entry == null ? holding(shard, index) : null;
+        return archived == null ? entry : archived.entry(index);
+    }
+
+    public @Nullable SealedBatch run(int shard, long index) {
+        SealedBatch run = store.run(shard, index);
+        ArchivedLog archived = run == null ? holding(shard, index) : null;
+        return archived == null ? run : archived.run(index);
+    }
+
+    /** Needs the archive only while this node's copy of the heads is damaged. */
+    @Override
+    public Store.Head head(int shard, Id128 streamKey) {
+        Store.Head head = store.head(shard, streamKey);
+        StoredBase stored = head.index() == 0 ? trims.base(shard) : null;
+        StreamHead archived = stored == null ? null : archivedHead(stored, streamKey);
+        return archived == null ? head : new Store.Head(archived.version(), archived.index());
+    }
+
+    @Override
+    public long findVersion(int shard, Id128 streamKey, long version) {
+        long index = store.findVersion(shard, streamKey, version);
+        StoredBase stored = index == 0 ? trims.base(shard) : null;
+        StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
+        return stored == null || head == null ? index : log(stored).findVersion(streamKey, head, version);
+    }
+
+    /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */
+    public long findEvent(int shard, Id128 streamKey, Id128 eventKey, byte[] id) {
+        long index = store.findEvent(shard, eventKey);
+        StoredBase stored = index == 0 ? trims.base(shard) : null;
+        StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
+        return stored == null || head == null ? index : findArchived(stored, streamKey, head, eventKey, id);
+    }
+
+    /**
+     * Whether a committed entry has one of the append's ids.
+     *
+     * @param cleared the entries through this index are known to have none
+     */
+    public boolean holdsAnyOf(int shard, UnsequencedAppend append, long cleared) {
+        List<Id128> keys = append.eventKeys();
+        for (int i = 0; i < keys.size(); i++) {
+            if (store.findEvent(shard, keys.get(i)) != 0) {
+                return true;
+            }
+        }
+        StoredBase stored = trims.base(shard);
+        if (stored == null || stored.trimmed().index() <= cleared) {
+            return false;
+        }
+        StreamHead head = archivedHead(stored, append.streamKey());
+        if (head == null) {
+            return false;
+        }
+        List<byte[]> ids = append.eventIds();
+        return IntStream.range(0, keys.size())
+                .anyMatch(i -> findArchived(stored, append.streamKey(), head, keys.get(i), ids.get(i)) != 0);
+    }
+
+    private long findArchived(StoredBase stored, Id128 streamKey, StreamHead head, Id128 eventKey, byte[] id) {
+        return head.mayHave(id) ? log(stored).findEvent(streamKey, head, eventKey, stored.trimmed().index()) : 0;
+    }
+
+    /** A replica that began from a base, or has rebuilt its index, has some names only in its heads. */
+    public List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
+        List<String> names = store.streams(shard, tenantId, from, limit);
+        StoredBase stored = trims.base(shard);
+        if (stored == null) {
+            return names;
+        }
+        List<String> archived = withHeads(stored,
+                pages -> StreamHead.names(pages, stored.base(), tenantId, from, limit));
+        return Stream.concat(names.stream(), archived.stream()).distinct()
+                .sorted(Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned))
+                .limit(limit).toList();
+    }
+
+    private @Nullable StreamHead archivedHead(StoredBase stored, Id128 streamKey) {
+        return withHeads(stored, pages -> StreamHead.find(pages, stored.base(), streamKey));
+    }
+
+    private <T extends @Nullable Object> T withHeads(StoredBase stored, Function<PageReader, T> read) {
+        int shard = stored.base().shard();
+        try {
+            return read.apply(new PageReader(shard, (object, offset, length) -> {
+                try {
+                    return trims.kept(shard, object, offset, length);
+                } catch (IOException e) {
+                    throw StoreException.missing(object.toString());
+                }
+            }, shared.indexPages));
+        } catch (StoreException damaged) {
+            // Or a newer base has just replaced this one, and then looking again does no harm.
+            shared.damagedHeads.add(shard);
+            return read.apply(new PageReader(shard, source(shard), shared.indexPages));
+        }
+    }
+
+    private @Nullable ArchivedLog holding(int shard, long index) {
+        StoredBase stored = trims.base(shard);
+        if (stored == null || index < 1 || index > stored.trimmed().index()) {
+            return null;
+        } else if (!mayFetch) {
+            throw new NeedsArchiveException();
+        }
+        return log(stored);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // a replica's base is one object until it is replaced
+    private ArchivedLog log(StoredBase stored) {
+        ArchivedLog log = lastRead;
+        if (log == null || log.base() != stored.base()) {
+            int shard = stored.base().shard();
+            Source source = source(shard);
+            log = new ArchivedLog(shared.loop.cluster(), stored.base(),
+                    new PageReader(shard, source, shared.indexPages),
+                    new PageReader(shard, source, shared.volumePages));
+            if (mayFetch) {
+                lastRead = log;
+            }
+        }
+        return log;
+    }
+
+    private Source source(int shard) {
+        return mayFetch ? (object, offset, length) -> shared.objects(shard).read(object, offset, length) : NOTHING;
+    }
+}
