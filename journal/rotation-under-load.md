@@ -13,5 +13,5 @@ such a key, and drops every confirmation that one gave. So each had no connectio
 | A message that tells clients to renew | Smoothest, but a new message, and no help to the last release's clients. |
 | **The node closes its old connections one by one, and only then reports that the new key is in use** | Chosen. Each caller pays one handshake, and no lease lapses. |
 
-The report is what retires the old key, so a rotation takes up to 4 s longer. A revocation waits for nothing. A connection that has given an order is left to the old sweep, since the command that
+The report is what retires the old key, so a rotation takes up to 9 s longer. A revocation waits for nothing. A connection that has given an order is left to the old sweep, since the command that
 rotates may be using it.

@@ -17,8 +17,8 @@ final class OldKeySessions implements AutoCloseable {
     /** An operator's connection is left alone for one period, so that the command which rotates can finish. */
     private static final int SWEEP_SECONDS = 11;
     private static final int IDLE_TICK_MILLIS = 250;
-    /** A handshake takes a tenth of this on a slow core. */
-    private static final int MOVING_TICK_MILLIS = 25;
+    /** At twice this pace, the handshakes filled the slower cores of a busy cluster. */
+    private static final int MOVING_TICK_MILLIS = 55;
     private static final int MOST_MOVING_TICKS = 160;
 
     private final ClientPort port;

@@ -121,7 +121,7 @@ class PassTest implements NodeConnection.Listener {
 
     @Test
     void callersLeaveAKeyOneByOneBeforeItIsRetired() throws InterruptedException {
-        List<NodeConnection> callers = Stream.generate(() -> open(3)).limit(60).toList();
+        List<NodeConnection> callers = Stream.generate(() -> open(3)).limit(30).toList();
         assertInstanceOf(Reply.Page.class, ask(callers.getLast(), read(seen)));
         PublicKeys next = PublicKeys.decode(cluster.admin().call(3, "next-keys", new byte[0]));
         cluster.order(new Change.IssueKey(

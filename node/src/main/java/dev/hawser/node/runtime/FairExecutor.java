@@ -10,9 +10,23 @@ import java.util.concurrent.Executor;
 final class FairExecutor {
     private static final ThreadLocal<Payer> WHOSE_TURN = new ThreadLocal<>();
 
+    /** Runs a task, and says when its payer may use that turn again. */
+    interface Pace {
+        Pace NONE = (work, rested) -> {
+            try {
+                work.run();
+            } finally {
+                rested.run();
+            }
+        };
+
+        void run(Runnable work, Runnable rested);
+    }
+
     private record Task(Payer payer, Runnable work) {}
 
     private final Executor pool;
+    private final Pace pace;
     private final int threadsEach;
     private final RoundRobin<Task> waiting = new RoundRobin<>();
     private final Map<Payer, Integer> running = new HashMap<>();
@@ -20,7 +34,12 @@ final class FairExecutor {
     private int idle;
 
     FairExecutor(Executor pool, int threads) {
+        this(pool, threads, Pace.NONE);
+    }
+
+    FairExecutor(Executor pool, int threads, Pace pace) {
         this.pool = pool;
+        this.pace = pace;
         threadsEach = Math.max(1, threads / 2);
         idle = threads;
     }
@@ -59,15 +78,19 @@ final class FairExecutor {
     private void run(Task task) {
         WHOSE_TURN.set(task.payer());
         try {
-            task.work().run();
+            pace.run(task.work(), () -> rested(task.payer()));
         } finally {
             WHOSE_TURN.remove();
-            finished(task.payer());
+            threadIsFree();
         }
     }
 
-    private synchronized void finished(Payer payer) {
+    private synchronized void threadIsFree() {
         idle++;
+        startNext();
+    }
+
+    private synchronized void rested(Payer payer) {
         running.computeIfPresent(payer, (_, count) -> count == 1 ? null : count - 1);
         startNext();
     }

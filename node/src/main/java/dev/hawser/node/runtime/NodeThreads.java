@@ -53,7 +53,7 @@ public final class NodeThreads implements AutoCloseable {
         groupedReads = new BatchingExecutor(reads);
         int bulkThreads = Math.clamp(cores, 2, 12);
         bulk = pool("hawser-bulk", bulkThreads);
-        bulkInTurns = new FairExecutor(bulk, bulkThreads);
+        bulkInTurns = new FairExecutor(bulk, bulkThreads, new ScanPace(cpuMeter::load, heartbeats));
         var _ = heartbeats.scheduleWithFixedDelay(() -> cpuMeter.sample(System.nanoTime()), 0, CpuMeter.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
         var _ = heartbeats.scheduleWithFixedDelay(pauseMeter::beat, 0, PauseMeter.PERIOD_NANOS, TimeUnit.NANOSECONDS);

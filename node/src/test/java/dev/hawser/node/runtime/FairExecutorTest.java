@@ -50,6 +50,23 @@ class FairExecutorTest {
         assertEquals(List.of("b", "b", "b", "b", "b's newest"), ran.stream().filter(t -> t.startsWith("b")).toList());
     }
 
+    @Test
+    void aPayerThatRestsHoldsNoThread() {
+        Queue<Runnable> resting = new ArrayDeque<>();
+        FairExecutor paced = new FairExecutor(threads::add, 1, (work, rested) -> {
+            work.run();
+            resting.add(rested);
+        });
+        List.of("scan", "scan", "other").forEach(name -> paced.execute(Payer.tenant(name), () -> ran.add(name)));
+        while (!threads.isEmpty()) {
+            threads.remove().run();
+        }
+        assertEquals(List.of("scan", "other"), ran);
+        resting.remove().run();
+        threads.remove().run();
+        assertEquals(List.of("scan", "other", "scan"), ran);
+    }
+
     private void submit(String tenant, int tasks) {
         IntStream.range(0, tasks).forEach(_ -> executor.execute(Payer.tenant(tenant), () -> ran.add(tenant)));
     }

@@ -1,0 +1,54 @@
+package dev.hawser.node.runtime;
+
+import dev.hawser.engine.loop.MachineLoad;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Makes a payer rest after each long page while the machine is short of time. A thread's share does not bound a scan: on a small
+ * machine its reads cost the kernel and the host three times what they cost the thread, and one export held up a leader's appends for
+ * 8 s: journal/sixty-boxes.md.
+ */
+final class ScanPace implements FairExecutor.Pace {
+    /** With this much room, scans run as fast as they can. */
+    private static final double AMPLE_ROOM = 0.25;
+    /** A core that is never idle, and loses a tenth of its time to the host. */
+    private static final double NO_ROOM = -0.1;
+    /** With no room, a scan's thread has about this share of the machine. */
+    private static final double LEAST_SHARE = 0.03;
+    private static final long LONG_PAGE_NANOS = 2_000_000;
+    private static final long MOST_REST_NANOS = 1_000_000_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final Supplier<MachineLoad> machine;
+    private final ScheduledExecutorService timer;
+
+    ScanPace(Supplier<MachineLoad> machine, ScheduledExecutorService timer) {
+        this.machine = machine;
+        this.timer = timer;
+    }
+
+    @Override
+    public void run(Runnable work, Runnable rested) {
+        long began = THREADS.getCurrentThreadCpuTime();
+        try {
+            work.run();
+        } finally {
+            long rest = restNanos(THREADS.getCurrentThreadCpuTime() - began, machine.get());
+            if (rest > 0) {
+                var _ = timer.schedule(rested, rest, TimeUnit.NANOSECONDS);
+            } else {
+                rested.run();
+            }
+        }
+    }
+
+    static long restNanos(long cpuNanos, MachineLoad load) {
+        double strain = Math.clamp((AMPLE_ROOM - load.idle() + load.stolen()) / (AMPLE_ROOM - NO_ROOM), 0, 1);
+        double most = Math.max(0, 1 / (LEAST_SHARE * Math.max(1, load.cores())) - 1);
+        return cpuNanos < LONG_PAGE_NANOS ? 0 : Math.min((long) (cpuNanos * strain * most), MOST_REST_NANOS);
+    }
+}
