@@ -14,6 +14,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.records.Reports;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Rejections;
@@ -50,11 +51,11 @@ class KeyFaultsTest {
             LongSupplier retired = () -> before.members().stream()
                     .filter(node -> s.a.boot().engine().directory().keyFloor(node.id()) > node.keyFloor()).count();
             Stage.Dam reports = s.dam((from, _, message) -> from.machine.equals(s.e)
-                    && message instanceof Message.Report);
+                    && message instanceof Message.Report report && Reports.nodeWithNewKey(report.record()) != 0);
             s.operator.rotateKeys(Stage.ids(s.a, s.b, s.c, s.d, s.e));
             s.until("E has reported", () -> !reports.held.isEmpty());
-            s.run(2 * SECOND);
-            reports.remove();
+            s.run(3 * SECOND / 2);
+            reports.release();
             s.until("a key is retired", () -> retired.getAsLong() > 0);
             assertEquals(5, retired.getAsLong());
         });
