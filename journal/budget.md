@@ -75,7 +75,7 @@ The limit was two such seconds, so one run missed. At `48d06e0` the p99 was 1.5 
 
 ## Torture's moves on eight cores
 
-**It still fails at its default rate of 2,000 a second.** The machine has no idle time before any fault. One run each, seed 5.
+It still failed at its default rate of 2,000 a second. The machine has no idle time before any fault. One run each, seed 5.
 
 | Found | Change |
 |---|---|
@@ -84,5 +84,4 @@ The limit was two such seconds, so one run missed. At `48d06e0` the p99 was 1.5 
 | Probes of client ports were late in the same way, and nodes handed shards over. | Own threads for those too (`32f9b3b`) were worse: new clients could not connect. Taken out. More carrier threads, and a bound on HTTPS connections, did not help. |
 | Each record of finished moves takes two directory versions, with its certificate, and one was made every 300 ms. Over 35 s of paced moves that is about 230. | At most one in 1.2 s. The run that passed ended at version 137, tenants and rotation included. |
 
-What is left: some 10 to 20 s into the rotation, leaders lose their majorities, and thousands of elections then keep the cores full. Why the links lapse then was not
-traced. The rig's own collector also stopped the proxies for up to 1.8 s. Not built: a leader that waits out a short loss of all its peers, and proxies in a process of their own.
+[A later entry](a-crowded-machine.md) traces the rest.
