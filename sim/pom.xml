@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-restore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-engine</artifactId>
       <version>${project.version}</version>
     </dependency>

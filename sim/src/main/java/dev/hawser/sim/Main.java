@@ -46,6 +46,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--thief", description = "Forge commits with retired keys in every seed, and not only in each tenth.")
     private boolean thief;
 
+    @Option(names = "--archive", description = "Archive to a store that fails and lies, and then restore the cluster from it.")
+    private boolean archive;
+
     private final Liar.Tally lies = new Liar.Tally();
     private final Map<Landmark, Long> seedsReaching = new EnumMap<>(Landmark.class);
     private long finished;
@@ -85,6 +88,9 @@ public final class Main implements Callable<Integer> {
     }
 
     private Simulation.Result run(long seed, @Nullable Consumer<String> tracer) {
+        if (archive) {
+            return Simulation.runWithArchive(seed, tracer);
+        }
         if (thief) {
             return Simulation.runWithAThief(seed, tracer);
         }

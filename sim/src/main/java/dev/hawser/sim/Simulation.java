@@ -1,12 +1,15 @@
 package dev.hawser.sim;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.checks.NoFalseAlarms;
 import dev.hawser.sim.client.Conspiracy;
 import dev.hawser.sim.client.Takeover;
 import dev.hawser.sim.client.Workload;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Clients;
 import dev.hawser.sim.faults.Fault;
 import dev.hawser.sim.faults.Nemesis;
@@ -134,6 +137,57 @@ public final class Simulation {
             world.scheduler.after(SECOND, thief::start);
             play(world, operator, faults, 8 * SECOND, thief::stop);
         });
+    }
+
+    /** The cluster archives to a store that fails and lies. Once or twice it is lost whole, and restored. */
+    public static Result runWithArchive(long seed, @Nullable Consumer<String> tracer) {
+        Dice dice = new Dice(seed);
+        World world = new World(dice, Shape.draw(dice), tracer);
+        List<Fault> faults = anyFaults(dice);
+        return judge(seed, world, () -> {
+            Operator operator = new Operator(world);
+            Clients clients = new Clients(world, operator);
+            Archivist archivist = new Archivist(world, operator);
+            world.machines().forEach(Machine::start);
+            operator.raiseLevel();
+            world.scheduler.runUntil(operator::isIdle, 60 * SECOND);
+            archivist.setArchive();
+            clients.addTenant();
+            clients.addTenant();
+            for (int restores = dice.among(1, 1, 2);; restores--) {
+                playWithArchive(world, operator, clients, archivist, faults);
+                if (restores == 0) {
+                    return;
+                }
+                // What is acknowledged now may or may not reach the archive.
+                world.archive.set(FaultyStore.Fault.DOWN, dice.among(0, 1));
+                clients.resume(50 * MILLI);
+                world.scheduler.run(dice.nextLong(SECOND));
+                clients.stop();
+                archivist.restore();
+                Check.installAll(world);
+                world.machines().forEach(Machine::start);
+            }
+        });
+    }
+
+    private static void playWithArchive(World world, Operator operator, Clients clients, Archivist archivist,
+            List<Fault> faults) {
+        Dice dice = world.dice;
+        Nemesis nemesis = new Nemesis(world, operator, clients, faults);
+        world.watch(new NoFalseAlarms(world));
+        long duration = dice.nextLong(2 * SECOND, 8 * SECOND);
+        clients.resume(duration / dice.among(20, 40, 80));
+        nemesis.start(duration / dice.among(5, 10, 20));
+        archivist.start();
+        world.scheduler.run(duration);
+
+        world.trace(() -> "faults end");
+        clients.stop();
+        nemesis.stop();
+        archivist.stop();
+        new Recovery(world, operator, nemesis::vouchForIntactDisks).run();
+        archivist.flushAll();
     }
 
     /** Each seed uses only some kinds of fault, so that each kind is dense in some runs. */

@@ -10,7 +10,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,20 @@ class SimulationTest {
         // Too rare to count on in so few seeds. The scripted tests reach each on purpose.
         missed.removeAll(Set.of(Landmark.TWIN_DISPLACED, Landmark.NODE_REPLACED, Landmark.ENTRY_REPAIRED));
         assertEquals(Set.of(), missed);
+    }
+
+    /** https://github.com/etcd-io/etcd/issues/14303: after a restore, readers past the lost end got no error. */
+    @Test
+    void aClusterIsRestoredFromAStoreThatFailsAndWhatWasLostIsRefused() {
+        LongAdder refusals = new LongAdder();
+        LongStream.rangeClosed(1, 10).parallel().forEach(seed -> {
+            Simulation.Result result = Simulation.runWithArchive(seed,
+                    line -> refusals.add(line.contains(" gives LOST_IN_RESTORE") ? 1 : 0));
+            if (result.failure() != null) {
+                throw new AssertionError("replay it with sim/run --archive --trace " + seed, result.failure());
+            }
+        });
+        assertNotEquals(0, refusals.sum());
     }
 
     @ParameterizedTest

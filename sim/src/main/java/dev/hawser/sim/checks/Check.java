@@ -34,6 +34,12 @@ public abstract class Check implements Watcher {
                 .forEach(world::watch);
     }
 
+    /** A check's memory is of the old machines, so a new one takes its place. */
+    @Override
+    public void restored() {
+        world.unwatch(this);
+    }
+
     final void require(boolean holds, Supplier<String> what) {
         if (!holds) {
             throw violation(what.get());

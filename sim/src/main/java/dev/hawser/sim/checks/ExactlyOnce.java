@@ -43,6 +43,13 @@ final class ExactlyOnce extends Check {
 
     ExactlyOnce(World world) {
         super(world, "P6 exactly once");
+        history.directory().topology().shards().boxed().flatMap(shard -> history.log(shard).stream()).forEach(fact -> {
+            if (fact.entry.body() instanceof EventBatch restored) {
+                UnsequencedAppend append = restored.unsequenced();
+                append.events()
+                        .forEach(event -> committed.put(List.of(append.tenant(), append.stream(), event.id()), fact));
+            }
+        });
     }
 
     @Override

@@ -58,6 +58,7 @@ final class ReadYourWrites extends Check {
         Token token = read.token() == null
                 ? null
                 : Token.decode(read.token(), world.cluster(), tenant(read.tenant()).id());
+        require(token == null || !isLost(token), () -> call + " is served, though a restore lost its token");
         long since = token != null && token.shard() == shard ? token.position().index() : call.committedBefore(shard);
         long least = history.version(read.tenant(), read.stream(), since);
         List<StoredEvent> stream = history.stream(read.tenant(), read.stream());
@@ -137,14 +138,28 @@ final class ReadYourWrites extends Check {
                 || seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
     }
 
+    private boolean isLost(Token token) {
+        History.Fact fact = history.fact(token.position().hash());
+        return !history.directory().eras().all().isEmpty() && fact != null && !history.isCommitted(fact);
+    }
+
     private void checkRefusal(Call call, Reply.Failure failure) {
-        if (failure.code() == ErrorCode.VERSION_CONFLICT && call.request instanceof Request.Append append) {
+        if (failure.code() == ErrorCode.LOST_IN_RESTORE) {
+            require(!history.directory().eras().all().isEmpty() && (call.request instanceof Request.Feed feed
+                    ? !holds(feed.shard(), feed.seen(), call.committedBefore(feed.shard()))
+                    : call.request instanceof Request.Read read
+                            && entryOf(Objects.requireNonNull(read.token()), read.tenant()) == null),
+                    () -> call + " is told of a loss, and nothing of it is lost");
+        } else if (failure.code() == ErrorCode.VERSION_CONFLICT && call.request instanceof Request.Append append) {
             int shard = tenant(append.tenant()).shards().shardOf(append.stream());
             require(failure.version() >= history.version(append.tenant(), append.stream(), call.committedBefore(shard))
                     && failure.version() <= history.stream(append.tenant(), append.stream()).size(),
                     () -> call + " conflicts with version " + failure.version() + ", which was not current");
             world.reach(Landmark.VERSION_CONFLICT, call.boot);
         } else if (failure.code() == ErrorCode.BAD_TOKEN && call.request instanceof Request.Read read) {
+            Token token = Token.decode(Objects.requireNonNull(read.token()), world.cluster(),
+                    tenant(read.tenant()).id());
+            require(token == null || !isLost(token), () -> call + " is not told that a restore lost its token");
             History.Fact named = entryOf(Objects.requireNonNull(read.token()), read.tenant());
             require(named == null || !named.entry.body().owner().equals(tenant(read.tenant()).id()),
                     () -> call + " has a good token refused");

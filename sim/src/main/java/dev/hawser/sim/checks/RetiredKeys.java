@@ -49,7 +49,8 @@ final class RetiredKeys extends Check {
     public void storing(Boot boot, SealedBatch batch) {
         History.Fact before = history.fact(batch.first().header().previous());
         Configuration.Member seat = before == null ? null : before.configuration.member(batch.seal().node());
-        require(before == null || (seat != null && batch.seal().signer().rank() >= seat.keyFloor()),
+        require(before == null || history.directory().opensEra(batch.shard(), batch.end())
+                || (seat != null && batch.seal().signer().rank() >= seat.keyFloor()),
                 () -> boot + " stores " + Words.of(batch.first()) + " under a key that the log has retired");
     }
 

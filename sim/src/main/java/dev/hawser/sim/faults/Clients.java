@@ -99,6 +99,19 @@ public final class Clients implements Watcher {
         }
     }
 
+    /** Begins again after {@link #stop}, with all that the tenants remember. */
+    public void resume(long gapNanos) {
+        stopped = false;
+        start(gapNanos);
+    }
+
+    /** Their old tokens and appends stay, to be tried on the restored cluster. */
+    @Override
+    public void restored() {
+        accounts.removeIf(account -> world.history.directory().tenant(account.tenant) == null);
+        revoked.clear();
+    }
+
     public void stop() {
         stopped = true;
     }

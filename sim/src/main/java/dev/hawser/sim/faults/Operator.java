@@ -131,8 +131,14 @@ public final class Operator {
         if (lastNode == topology().nodes().size()) {
             int node = ++lastNode;
             order(List.of(new Change.AddNode(Keys.spec(node))),
-                    outcome -> world.addMachine(node, KeyRank.of(outcome.authority(), 1)).start());
+                    outcome -> world.addMachine(node,
+                            Math.max(KeyRank.of(outcome.authority(), 1), world.history.directory().eras().keyFloor()))
+                            .start());
         }
+    }
+
+    void restored() {
+        lastNode = topology().nodes().size();
     }
 
     public void rotateKeys(List<Integer> nodes) {

@@ -261,12 +261,14 @@ public final class Boot implements Platform {
 
     @Override
     public @Nullable ObjectStore archive() {
-        return null;
+        return engine == null || engine.directory().archive() == null ? null : world.archive;
     }
 
     @Override
     public void offloadArchive(Runnable task) {
-        offload(true, task);
+        // A task cannot wait here, so a slow call delays the task after it.
+        later(world.vary(world.shape.syncNanos()) + world.archiveDelayNanos, task);
+        world.archiveDelayNanos = 0;
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Configuration;
+import dev.hawser.restore.Restored;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What really happened: every entry that was ever stored, and each shard's committed log. No node can see it. */
@@ -159,6 +161,40 @@ public final class History {
         return forgeries.contains(position.hash());
     }
 
+    /** Forgets what a restore has lost, and takes the entries that it has signed for committed. */
+    void rewind(Restored restored) {
+        Boot anyone = log(DIRECTORY).getFirst().maker;
+        directory = restored.directory();
+        log(DIRECTORY).clear();
+        restored.cuts()
+                .forEach(cut -> log(cut.shard()).subList((int) cut.end().index(), log(cut.shard()).size()).clear());
+        Stream.concat(restored.directoryLog().stream(), restored.openings().stream()).forEach(batch -> {
+            List<Fact> log = log(batch.shard());
+            log.add(fact(anyone, batch.first(), batch.seal(), log.isEmpty() ? null : log.getLast()));
+        });
+        streams.clear();
+        logs.forEach(log -> log.forEach(this::addEvents));
+    }
+
+    private Fact fact(Boot maker, Entry entry, Seal seal, @Nullable Fact before) {
+        Fact fact = new Fact(entry, seal, maker, before, entry.body() instanceof ControlEntry controlEntry
+                ? controlEntry.configuration()
+                : before == null ? founding(entry.shard()) : before.configuration);
+        facts.put(entry.hash(), fact);
+        return fact;
+    }
+
+    private void addEvents(Fact fact) {
+        if (fact.entry.body() instanceof EventBatch eventBatch) {
+            List<StoredEvent> events = streams.computeIfAbsent(
+                    List.of(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream()),
+                    _ -> new ArrayList<>());
+            for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
+                events.add(eventBatch.stored(version, fact.entry.index()));
+            }
+        }
+    }
+
     int[] commits() {
         int[] commits = new int[logs.size()];
         Arrays.setAll(commits, at -> logs.get(at).size());
@@ -176,11 +212,7 @@ public final class History {
         if (known != null) {
             return known;
         }
-        Fact before = facts.get(entry.header().previous());
-        Fact fact = new Fact(entry, seal, boot, before, entry.body() instanceof ControlEntry controlEntry
-                ? controlEntry.configuration()
-                : before == null ? founding(entry.shard()) : before.configuration);
-        facts.put(entry.hash(), fact);
+        Fact fact = fact(boot, entry, seal, facts.get(entry.header().previous()));
         world.trace(() -> boot + " makes " + fact);
         if (!isForged(fact)) {
             world.tell(watcher -> watcher.made(fact));
@@ -205,14 +237,7 @@ public final class History {
         while (committed.size() < index) {
             Fact fact = log.get(committed.size());
             committed.add(fact);
-            if (fact.entry.body() instanceof EventBatch eventBatch) {
-                List<StoredEvent> events = streams.computeIfAbsent(
-                        List.of(eventBatch.unsequenced().tenant(), eventBatch.unsequenced().stream()),
-                        _ -> new ArrayList<>());
-                for (long version = eventBatch.firstVersion(); version <= eventBatch.lastVersion(); version++) {
-                    events.add(eventBatch.stored(version, fact.entry.index()));
-                }
-            }
+            addEvents(fact);
             world.trace(() -> boot + " is first to commit " + fact);
             world.tell(watcher -> watcher.committed(boot, fact));
         }

@@ -59,6 +59,9 @@ public interface Watcher {
 
     default void reached(Landmark landmark, Boot boot) {}
 
+    /** Every machine is lost, and the history has been cut back to what the archive had. */
+    default void restored() {}
+
     /** Faults have ended and the cluster has converged. */
     default void finished() {}
 

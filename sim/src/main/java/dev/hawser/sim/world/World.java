@@ -3,12 +3,20 @@ package dev.hawser.sim.world;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.restore.Restored;
+import dev.hawser.restore.Seed;
+import dev.hawser.storage.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +35,10 @@ public final class World {
     public final Keys keys;
     public final Network network;
     public final History history;
+    /** The store that every node reaches, once the directory names an archive. */
+    public final FaultyStore archive;
+    /** How long the last calls to the archive would have taken. */
+    long archiveDelayNanos;
 
     private final @Nullable Consumer<String> tracer;
     private final Map<Boot, Pools> pools = new WeakHashMap<>();
@@ -42,6 +54,8 @@ public final class World {
         this.tracer = tracer;
         keys = new Keys(shape, dice);
         history = new History(this, keys.genesis());
+        archive = new FaultyStore(new MemoryStore(), dice,
+                millis -> archiveDelayNanos += millis * Scheduler.MILLI / 10);
         network = new Network(this);
         for (int node = 1; node <= shape.nodes(); node++) {
             addMachine(node, KeyRank.of(0, 1));
@@ -80,6 +94,30 @@ public final class World {
         machine.kill();
         machines.remove(machine);
         network.changed();
+    }
+
+    /** Puts the restored cluster's machines in the place of those that have been scrapped, and starts none. */
+    public void restore(Restored restored) {
+        history.rewind(restored);
+        List.copyOf(watchers).forEach(Watcher::restored);
+        for (NodeEntry node : restored.directory().topology().members()) {
+            Machine machine = addMachine(node.id(), node.keyFloor());
+            machine.firstBoot = false;
+            machine.pin = restored.directory().position();
+            restored.directory().topology().nodes()
+                    .forEach(each -> machine.knownFloors.put(each.id(), each.keyFloor()));
+            try {
+                Seed.decode(cluster(), restored.seed(node.id()).encode()).plant(machine.disk.mount(), cluster(),
+                        node.id(),
+                        StoreSettings.TINY, archive);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    public void unwatch(Watcher watcher) {
+        watchers.remove(watcher);
     }
 
     public void watch(Watcher watcher) {
