@@ -273,6 +273,31 @@ paths:
             text/plain:
               schema: {type: string}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The HTTPS addresses of the current nodes. Takes any valid key; 503 from a node that cannot show its list to be current.
+      responses:
+        '200':
+          description: Every node that has not been removed, by id. It does not say which are running.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, directory_version]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, http, zone, state]
+                      properties:
+                        id: {type: integer}
+                        http: {type: string, examples: ['https://db7.example.net:7402']}
+                        zone: {type: string}
+                        state: {type: string, enum: [active, draining, absent]}
+                  directory_version: {type: integer, description: 'Of two lists, the one with the higher number is the newer.'}
+        default: {$ref: '#/components/responses/Problem'}
   /healthz:
     get:
       operationId: health

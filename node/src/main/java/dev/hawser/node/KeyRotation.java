@@ -1,5 +1,7 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
@@ -7,6 +9,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.Engine;
+import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.keys.FloorInquiry;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
@@ -84,7 +87,8 @@ final class KeyRotation {
     }
 
     void register(Operations operations) {
-        operations.registerForAdmins("next-keys", (_, _) -> new Reply.Result(keys.next().encode()));
+        operations.registerForAdmins("next-keys",
+                (_, _) -> new Reply.Result(new KeyRequest(keys.next(), parts.config().https().names()).encode()));
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
     }
 
@@ -138,12 +142,29 @@ final class KeyRotation {
     /** Repeats the warnings that still apply, and retries what a full disk made fail. */
     void review() {
         NodeKeys current = keys.current();
-        if (Instant.now().plus(EXPIRY_WARNING).isAfter(current.expiry())) {
+        reviewNames();
+        if (parts.config().https().own() == null && Instant.now().plus(EXPIRY_WARNING).isAfter(current.expiry())) {
             alarms.raise("HTTPS clients refuse this node's certificate from " + current.expiry()
                     + "; renew it with `hawser keys rotate --node " + node + "`");
         }
         if (!trust.persisted() || newlyIssued() != null) {
             files.execute(this::save);
+        }
+    }
+
+    /** Only the authority can add a name. A copy of the directory that is not current may have an old host. */
+    private synchronized void reviewNames() {
+        HttpsSettings https = parts.config().https();
+        Topology topology = directory.topology();
+        List<String> wanted = https.own() == null && engine.isCurrent() && topology.hasNode(node)
+                ? Authority.hostsOf(topology.node(node).spec(), https.names())
+                : https.names();
+        String alarm = "this node's HTTPS certificate lacks its host or one of its `https-names`; run"
+                + " `hawser keys rotate --node " + node + "`";
+        if (wanted.stream().allMatch(keys.current()::names)) {
+            alarms.clear(alarm);
+        } else {
+            alarms.raise(alarm);
         }
     }
 
@@ -186,6 +207,7 @@ final class KeyRotation {
             alarms.log("now using key " + KeyRank.epoch(issued.rank()) + " of authority "
                     + KeyRank.authority(issued.rank()));
             links.keysChanged();
+            reviewNames();
             // Sealing with the new key retires the old one, which closes every link that still shows it.
             links.afterRekeying(() -> {
                 alarms.clear(PeerLinks.KEY_RETIRED);

@@ -86,6 +86,11 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
                 .map(address -> Addresses.parse(address).getHostString()).distinct().toList();
     }
 
+    /** The same, and the node's {@code https-names}. */
+    public static List<String> hostsOf(NodeSpec node, List<String> names) {
+        return Stream.concat(hostsOf(node).stream(), names.stream()).distinct().toList();
+    }
+
     private List<X509Certificate> chain(X509Certificate leaf) {
         return Stream.concat(Stream.of(leaf), crossChain.stream()).toList();
     }

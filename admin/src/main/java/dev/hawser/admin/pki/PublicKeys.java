@@ -13,10 +13,18 @@ public record PublicKeys(VerifyingKey signing, PublicKey tls) {
     }
 
     public byte[] encode() {
-        return signing.write(new WireWriter()).bytes(tls.getEncoded()).toBytes();
+        return write(new WireWriter()).toBytes();
+    }
+
+    WireWriter write(WireWriter out) {
+        return signing.write(out).bytes(tls.getEncoded());
     }
 
     public static PublicKeys decode(byte[] bytes) {
-        return WireReader.whole(bytes, in -> new PublicKeys(VerifyingKey.read(in), Der.publicKey(in.bytes())));
+        return WireReader.whole(bytes, PublicKeys::read);
+    }
+
+    static PublicKeys read(WireReader in) {
+        return new PublicKeys(VerifyingKey.read(in), Der.publicKey(in.bytes()));
     }
 }

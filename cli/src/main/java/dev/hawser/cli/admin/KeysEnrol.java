@@ -4,7 +4,7 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.Spread;
-import dev.hawser.admin.pki.PublicKeys;
+import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
@@ -41,7 +41,7 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            PublicKeys next = PublicKeys.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
+            KeyRequest next = KeyRequest.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
             NodeStatus report = Admin.await(new AdminClient(client).reports(List.of(node))).given().get(node);
             long rankInUse = Rotation.rankInUse(topology, node, report);
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
@@ -50,6 +50,7 @@ public final class KeysEnrol extends AdminCommand {
             String action = "enrol node " + node + " with key " + epoch;
             new AdminClient(client).announce(node, Admin.actor(), action);
             client.call(node, "install-keys", issued.encode());
+            Rotation.noteNames(next.names(), terminal());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
             if (!profile.seeds().contains(entry.spec().client()) && admin.evidence().isConfirmed()) {
                 ProfileFile.refreshSeeds(profilePath(), topology, terminal());

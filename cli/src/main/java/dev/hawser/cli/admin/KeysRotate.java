@@ -48,6 +48,7 @@ public final class KeysRotate extends HawserCommand {
             Rotation rotation = new Rotation(admin, authority);
             rotation.start(status, due(status, authority, rotation));
             Rotation.Remaining remaining = rotation.await(new Deadline(Duration.ofSeconds(seconds)), terminal());
+            rotation.noteNames(terminal());
             TrustFiles.refresh(admin, profilePath(), terminal());
             if (newAuthority && remaining.none()) {
                 AuthorityChange.finish(admin, profilePath());

@@ -5,7 +5,7 @@ import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.pki.Authority;
-import dev.hawser.admin.pki.PublicKeys;
+import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Change;
@@ -13,6 +13,7 @@ import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,7 @@ final class Rotation {
     /** The rank that each node's floor must reach. */
     private final Map<Integer, Long> goals = new TreeMap<>();
     private final Set<Integer> unissued = new TreeSet<>();
+    private final Set<String> names = new TreeSet<>();
     private @Nullable Retirement retirement;
 
     Rotation(Admin admin, Authority authority) {
@@ -64,31 +66,32 @@ final class Rotation {
     }
 
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
-    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys) {
+    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, KeyRequest request) {
         int epoch = node.nextEpoch(rankInUse);
         // A thief can use up a node's epochs. Under a newer authority, any epoch outranks them.
         if (epoch > KeyRank.MAX_EPOCH / 2
                 && authority.epoch() > KeyRank.authority(Math.max(node.newestRank(), rankInUse))) {
             epoch = 1;
         }
-        return authority.issue(admin.cluster(), node.id(), epoch, keys,
-                Authority.hostsOf(node.spec()));
+        return authority.issue(admin.cluster(), node.id(), epoch, request.keys(),
+                Authority.hostsOf(node.spec(), request.names()));
     }
 
     /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
     void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
-        Map<Integer, PublicKeys> next = Admin.await(admin.calls().callEach(
-                nodes.stream().filter(status.reports()::containsKey).toList(), "next-keys", PublicKeys::decode))
+        Map<Integer, KeyRequest> next = Admin.await(admin.calls().callEach(
+                nodes.stream().filter(status.reports()::containsKey).toList(), "next-keys", KeyRequest::decode))
                 .given();
         List<Change> changes = new ArrayList<>();
         for (int id : nodes) {
             NodeEntry node = status.topology().node(id);
-            PublicKeys keys = next.get(id);
+            KeyRequest request = next.get(id);
             NodeStatus report = status.reports().get(id);
-            if (keys == null || report == null) {
+            if (request == null || report == null) {
                 unissued.add(id);
             } else {
-                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), keys);
+                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), request);
+                names.addAll(request.names());
                 unissued.remove(id);
                 goals.put(id, issued.rank());
                 changes.add(new Change.IssueKey(issued));
@@ -107,6 +110,17 @@ final class Rotation {
     /** The nodes that were given a key. */
     Set<Integer> issued() {
         return goals.keySet();
+    }
+
+    /** Shows the names that were certified on the nodes' own word. */
+    void noteNames(Terminal terminal) {
+        noteNames(names, terminal);
+    }
+
+    static void noteNames(Collection<String> names, Terminal terminal) {
+        if (!names.isEmpty()) {
+            terminal.note("hawser: certified for HTTPS, as `https-names` asks: " + String.join(", ", names));
+        }
     }
 
     private Retirement confirmRetirement(ClusterStatus status) throws InterruptedException {

@@ -100,7 +100,8 @@ enum HttpsCaller {
         return process.waitFor() == 0 ? CONNECTED : said;
     }
 
-    private String callHolderOf(TlsKey key, Path trust) throws Exception {
+    /** Starts a server on loopback that shows the key. */
+    static HttpsServer serve(TlsKey key) throws Exception {
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);
         store.setKeyEntry("node", key.key(), new char[0], key.chain().toArray(X509Certificate[]::new));
@@ -112,6 +113,11 @@ enum HttpsCaller {
                 exchange -> exchange.sendResponseHeaders(204, -1));
         server.setHttpsConfigurator(new HttpsConfigurator(tls));
         server.start();
+        return server;
+    }
+
+    private String callHolderOf(TlsKey key, Path trust) throws Exception {
+        HttpsServer server = serve(key);
         try {
             return call(trust, "https://127.0.0.1:" + server.getAddress().getPort() + "/");
         } finally {

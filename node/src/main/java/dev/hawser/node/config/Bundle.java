@@ -1,6 +1,7 @@
 package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.admin.pki.SecretKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.client.files.PrivateFiles;
@@ -36,10 +37,12 @@ public record Bundle(Path folder) {
     private static final int SEEDS = 5;
 
     record FirstKeys(SecretKeys secrets, IssuedKey issued) {
-        static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node, int epoch) {
+        static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node, int epoch,
+                Map<String, String> settings) {
+            List<String> names = KeyRequest.parseNames(settings.getOrDefault(HttpsSettings.NAMES, ""));
             SecretKeys secrets = SecretKeys.generate();
             return new FirstKeys(secrets,
-                    authority.issue(cluster, node.id(), epoch, secrets.publicKeys(), Authority.hostsOf(node)));
+                    authority.issue(cluster, node.id(), epoch, secrets.publicKeys(), Authority.hostsOf(node, names)));
         }
     }
 
@@ -53,7 +56,8 @@ public record Bundle(Path folder) {
     public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable Position pin,
             Authority authority, NodeSpec node, Map<String, String> settings) throws IOException {
         return create(folder, genesis.cluster(), genesis.encode(), topology, pin,
-                FirstKeys.issue(genesis.cluster(), authority, node, firstEpoch(genesis, topology, authority)), node,
+                FirstKeys.issue(genesis.cluster(), authority, node, firstEpoch(genesis, topology, authority), settings),
+                node,
                 settings);
     }
 

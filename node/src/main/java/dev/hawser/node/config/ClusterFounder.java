@@ -66,7 +66,8 @@ public final class ClusterFounder {
         byte[] encoded = genesis.encode();
         OwnerOnly.createFolders(out);
         List<Bundle.FirstKeys> keys = nodes.parallelStream()
-                .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node, 1)).toList();
+                .map(node -> Bundle.FirstKeys.issue(genesis.cluster(), authority, node, 1, settings.apply(node)))
+                .toList();
         List<byte[]> orders = new ArrayList<>(List.of(raiseLevel(genesis.cluster(), authority, keys)));
         if (archive != null) {
             orders.add(sign(genesis.cluster(), authority, Id128.random(new SecureRandom()),

@@ -72,7 +72,9 @@ public final class ClusterRestorer {
         List<NodeSpec> nodes = IntStream.range(0, machines.size()).mapToObj(at -> machines.get(at).withId(first + at))
                 .toList();
         List<Bundle.FirstKeys> keys = nodes.parallelStream()
-                .map(node -> Bundle.FirstKeys.issue(cluster, authority, node, founder.keyEpoch())).toList();
+                .map(node -> Bundle.FirstKeys.issue(cluster, authority, node, founder.keyEpoch(),
+                        settings.apply(machines.get(node.id() - first))))
+                .toList();
         List<Change> also = new ArrayList<>(List.of(new Change.SetArchive(location)));
         // The profile's credential may be from after the cut, and a cluster that nobody can operate is not restored.
         Credential known = archived.directory().authenticate(admin.key());

@@ -29,12 +29,12 @@ import java.util.regex.Pattern;
  */
 public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, String listenClient, String listenHttp,
         Path data, Path pidFile, List<String> seeds, long memoryBytes, Duration failureTimeout, Duration repairGrace,
-        int networkThreads, double cores, int leaderRate, long localRetentionBytes) {
+        int networkThreads, double cores, int leaderRate, long localRetentionBytes, HttpsSettings https) {
     public static final String FILE_NAME = "node.conf";
 
     private static final List<String> NAMES = List.of("node", "cluster", "listen-peer", "listen-client", "listen-http",
             "data", "pid-file", "seeds", "memory", "failure-timeout", "repair-grace", "network-threads", "cores",
-            "leader-rate", "local-retention");
+            "leader-rate", "local-retention", HttpsSettings.CERTIFICATE, HttpsSettings.KEY, HttpsSettings.NAMES);
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) *([A-Za-z]+)");
     private static final Map<String, Long> BYTES = Map.of("MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
     private static final Map<String, Long> MILLIS = Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
@@ -75,7 +75,8 @@ public record NodeConfig(Path file, int node, Hash cluster, String listenPeer, S
                 settings.optional("cores", NodeConfig::cores,
                         (double) Runtime.getRuntime().availableProcessors() / nodesInProcess),
                 settings.optional("leader-rate", value -> number(value, 0, 10_000_000), 0),
-                settings.optional("local-retention", NodeConfig::retention, 0L));
+                settings.optional("local-retention", NodeConfig::retention, 0L),
+                HttpsSettings.read(file, settings));
     }
 
     public Bundle bundle() {

@@ -7,6 +7,7 @@ import dev.hawser.api.Request;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Credential;
+import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.node.runtime.NodeThreads;
@@ -30,6 +31,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTPS port. Until the first caller comes, it is only a listening socket. */
@@ -38,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(5);
 
     private static final int KEY_CHECK_MILLIS = 250;
+    private static final Duration FILE_CHECK = Duration.ofSeconds(1);
 
     /** A node whose key {@code wasRetired} already still tells the caller what is wrong with it. */
     private record Session(KeyWear wear, NodeKeys shown, boolean wasRetired) {}
@@ -46,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
     private final HandshakeBudget handshakes = new HandshakeBudget();
     private final Set<Channel> open = ConcurrentHashMap.newKeySet();
     private final NodeContext node;
+    private final @Nullable OwnCertificate own;
     private final Channel listening;
     private @Nullable HttpApi api;
     private @Nullable NodeKeys keys;
@@ -53,6 +58,8 @@ public final class HttpServer implements AutoCloseable {
 
     public HttpServer(NodeContext node) throws IOException {
         this.node = node;
+        HttpsSettings.Own files = node.config().https().own();
+        own = files == null ? null : new OwnCertificate(files, node.alarms());
         listening = Sockets.listen(node.threads().network(), "HTTPS", node.config().listenHttp(),
                 new ChannelInitializer<>() {
                     @Override
@@ -60,6 +67,24 @@ public final class HttpServer implements AutoCloseable {
                         accept(channel);
                     }
                 });
+        if (own != null) {
+            followFiles(own);
+        }
+    }
+
+    /** On a thread of its own, because the files may be on a network's file system that hangs. */
+    private void followFiles(OwnCertificate certificate) {
+        Thread follower = Thread.ofPlatform().name("hawser-certificate").daemon().start(() -> {
+            try {
+                while (true) {
+                    certificate.review();
+                    Thread.sleep(FILE_CHECK);
+                }
+            } catch (InterruptedException closed) {
+                // The port has closed.
+            }
+        });
+        listening.closeFuture().addListener(_ -> follower.interrupt());
     }
 
     @Override
@@ -97,7 +122,7 @@ public final class HttpServer implements AutoCloseable {
         session.wear.watch(channel);
         sessions.put(channel, session);
         channel.closeFuture().addListener(_ -> sessions.remove(channel));
-        return tls(session.shown).newHandler(channel.alloc());
+        return (own != null ? own.tls() : tls(session.shown)).newHandler(channel.alloc());
     }
 
     /**
@@ -127,19 +152,21 @@ public final class HttpServer implements AutoCloseable {
 
     static HttpApi assemble(NodeContext node) {
         HawserClient client = node.client().withTimeout(FORWARD_TIMEOUT);
-        Forwarder forwarder = new Forwarder(node::handle, (request, reply) -> {
+        BiConsumer<Request, Consumer<Reply>> underLease = (request, reply) -> {
             if (node.isKeyRetired()) {
                 reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node's key is retired; call another node"));
             } else {
                 node.forward(request, client::send, reply);
             }
-        });
+        };
+        Forwarder forwarder = new Forwarder(node::handle, underLease);
         Backend backend = new NodeBackend(client.cluster(), node.engine().directory(), forwarder,
                 node.threads());
         HttpApi api = new HttpApi(backend, HttpLimits.DEFAULTS, node.buffers(), node.refusals());
         Monitoring monitoring = new Monitoring(node, api, forwarder::forwarded);
         api.endpoints().add("GET", "/metrics", _ -> monitoring.metrics())
                 .add("GET", "/readyz", monitoring::readiness)
+                .add("GET", "/v1/nodes", new NodesEndpoint(node, backend, underLease))
                 .add("GET", "/status", new StatusEndpoint(backend, client));
         new ProvisioningEndpoints(backend, client).addTo(api.endpoints());
         return api;
