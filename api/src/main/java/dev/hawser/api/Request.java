@@ -150,6 +150,18 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * Answered by {@link Reply.Result} if the node can carry this client's bytes to another node's client port.
+     *
+     * @param open false only to ask. With true, the rest of the connection after that reply is the tunnel.
+     */
+    record Tunnel(int node, boolean open) implements Keyless {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(9).number(node).bool(open);
+        }
+    }
+
     /** A named operation off the hot path, such as {@code status}. Answered by {@link Reply.Result}. */
     record Call(String key, String operation, byte[] body) implements Request {
         public static final String RECEIPT = "receipt";
@@ -214,6 +226,7 @@ public sealed interface Request {
             case 7 -> new Confirm(in.number());
             case 8 ->
                 new Streams(in.string(), in.string(), in.smallNumber(), in.string(), in.string(), in.smallNumber());
+            case 9 -> new Tunnel(in.smallNumber(), in.bool());
             default -> null;
         };
     }

@@ -50,6 +50,10 @@ public interface Io extends Executor {
     CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
             NodeConnection.Listener listener);
 
+    /** The same, through a tunnel at the member that has this address. */
+    CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+            NodeConnection.Listener listener);
+
     /** Ends the thread and its connections. */
     CompletableFuture<Void> shutDown();
 }

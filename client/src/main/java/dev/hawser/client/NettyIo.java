@@ -64,6 +64,15 @@ final class NettyIo implements Io {
     }
 
     @Override
+    public CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+            NodeConnection.Listener listener) {
+        return new RenewingConnection(
+                each -> NodeConnection.openThrough(loop, tls.get(), address, member, node, keyFloor,
+                        NodeChannel.GIVE_UP_MILLIS, each),
+                listener).open();
+    }
+
+    @Override
     public CompletableFuture<Void> shutDown() {
         CompletableFuture<Void> ended = new CompletableFuture<>();
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(done -> ended.complete(null));

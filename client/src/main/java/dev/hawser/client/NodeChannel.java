@@ -116,6 +116,15 @@ final class NodeChannel implements NodeConnection.Listener {
         return trouble != null;
     }
 
+    /** Whether it has no connection, and is not making one. */
+    boolean hasEnded() {
+        return connection == null && dialling == null;
+    }
+
+    boolean isIdle() {
+        return unanswered.isEmpty() && awaitingConnection.isEmpty();
+    }
+
     /** Whether calls should go here. Asking about a failed node is what makes the channel probe it again. */
     boolean usable() {
         if (trouble != null && connection != null) {
@@ -297,7 +306,7 @@ final class NodeChannel implements NodeConnection.Listener {
         return true;
     }
 
-    private void dial() {
+    void dial() {
         if (dialling == null) {
             quietMillis = 0;
             dialling = dialler.dial(this);

@@ -322,6 +322,9 @@ final class Router implements NodeChannel.Observer {
         if (failure.code() == ErrorCode.MISROUTED && hinted != null && hinted.inTrouble()) {
             call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
                     channel + " sends this client to node " + hint + ", but " + hinted.setback().message());
+            if (call.isAppend() && hint != channel.node() && channel.equals(routingTable.link(channel.node()))) {
+                routingTable.detours.seek(hinted, channel, ioThread);
+            }
         }
         if (failure.code() == ErrorCode.MISROUTED && routingTable.isProven() && (hint == 0 || call.hops > 0)) {
             witnesses.mayBeStale(channel);

@@ -30,6 +30,7 @@ final class RoutingTable {
     private static final int MAX_WITNESS_SHARDS = 3;
     private static final int QUICK_ATTEMPTS = 3;
 
+    final Detours detours;
     private final Shared shared;
     private final Io io;
     private final NodeChannel.Observer observer;
@@ -51,6 +52,7 @@ final class RoutingTable {
         this.shared = shared;
         this.io = io;
         this.observer = observer;
+        detours = new Detours(io, shared.passes(), observer, this::keyFloor);
         taste = io.random().nextInt() | 1;
         shared.seeds().forEach(address -> seeds.add(newLink(0, address)));
     }
@@ -82,8 +84,13 @@ final class RoutingTable {
     }
 
     boolean usable(int node) {
+        return reach(node) != null;
+    }
+
+    /** The direct channel to a node if it is usable, or else an open detour. */
+    private @Nullable NodeChannel reach(int node) {
         NodeChannel channel = channels.get(node);
-        return channel != null && channel.usable();
+        return channel == null || channel.usable() ? channel : detours.to(node);
     }
 
     /** The channel that is kept to an address, as a member's or a seed's. */
@@ -138,6 +145,7 @@ final class RoutingTable {
         addUnproven(hints == null ? List.of() : hints.nodes());
         leaders = Arrays.copyOf(leaders, proven == null ? 0 : map().shardCount());
         witnessShards.clear();
+        detours.relink(channels);
         for (NodeChannel channel : List.copyOf(dialled)) {
             channel.closeIfBelow(keyFloor(channel.node()));
             if (!channel.equals(channels.get(channel.node())) && !seeds.contains(channel)) {
@@ -227,8 +235,9 @@ final class RoutingTable {
         int wanted = call.hint != 0 ? call.hint : favourite(call);
         call.hint = 0;
         NodeChannel channel = wanted != 0 && seats(call, wanted) ? channels.get(wanted) : null;
-        if (channel != null && channel.usable()) {
-            return channel;
+        NodeChannel way = channel == null ? null : reach(wanted);
+        if (way != null) {
+            return way;
         }
         List<Integer> candidates = candidates(call);
         int count = candidates.size();
@@ -296,6 +305,7 @@ final class RoutingTable {
 
     void tick(int millis) {
         List.copyOf(dialled).forEach(channel -> channel.tick(millis));
+        detours.tick(millis);
     }
 
     /** The highest floor that the profile, a proof or the application gives. */

@@ -146,6 +146,13 @@ class NodeChannelTest {
         }
 
         @Override
+        public CompletableFuture<Connection> dialThrough(String address, int member, int node,
+                IntToLongFunction keyFloor,
+                NodeConnection.Listener listener) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public CompletableFuture<Void> shutDown() {
             throw new UnsupportedOperationException();
         }

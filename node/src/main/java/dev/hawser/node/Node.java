@@ -10,6 +10,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.liveness.WayRound;
 import dev.hawser.node.archive.ArchiveWatch;
 import dev.hawser.node.archive.Seeding;
 import dev.hawser.node.config.Bundle;
@@ -207,6 +208,8 @@ public final class Node implements NodeContext, AutoCloseable {
             case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
             case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
             case Request.Call call -> operations.handle(call, reservation, reply);
+            case Request.Tunnel tunnel ->
+                reply.accept(WayRound.to(tunnel.node(), engine().failureDetector(), engine().directory().topology()));
             default -> wiring.engine.handle(request, reservation, reply);
         }
     }

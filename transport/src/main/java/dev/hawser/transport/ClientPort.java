@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +80,7 @@ public final class ClientPort {
     private final Pools pools;
     private final ConnectionBuffers buffers;
     private final Lobby lobby;
+    private final Tunnels tunnels;
     private final Consumer<Refusal> refused;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
@@ -90,6 +92,7 @@ public final class ClientPort {
         this.buffers = buffers;
         this.refused = refused;
         lobby = new Lobby(pools, refused);
+        tunnels = new Tunnels(lobby, refused);
     }
 
     /** For a stand-in node that has no tenants: the port has pools of its own, and one payer for everything. */
@@ -156,6 +159,8 @@ public final class ClientPort {
         private Batch encoding = new Batch();
         private int frameBytes;
         private boolean stuck;
+        private boolean tunnelAsked;
+        private boolean tunnelHasRoom = true;
         private volatile boolean gaveOrders;
 
         Session(Sockets.Secured secured) {
@@ -214,8 +219,10 @@ public final class ClientPort {
         private void admit(long id, Request request) {
             if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
                 Reservation nothing = pools.open(Payer.STRANGERS);
+                Consumer<Reply> answer = reply -> answer(id, reply, nothing,
+                        UNRESERVED_ANSWER_BYTES + Footprint.of(reply));
                 handler.handle(request, nothing,
-                        reply -> answer(id, reply, nothing, UNRESERVED_ANSWER_BYTES + Footprint.of(reply)));
+                        request instanceof Request.Tunnel tunnel && tunnel.open() ? tunnelTo(answer) : answer);
                 account();
                 return;
             }
@@ -229,6 +236,22 @@ public final class ClientPort {
             } else {
                 answer(id, refusal, reservation, UNRESERVED_ANSWER_BYTES);
             }
+        }
+
+        /** Takes the handler's answer to a {@link Request.Tunnel}, which is an address or a refusal. */
+        private Consumer<Reply> tunnelTo(Consumer<Reply> answer) {
+            WireReader.require(!tunnelAsked, "a second tunnel on one connection");
+            tunnelAsked = true;
+            return way -> loop().execute(() -> {
+                if (way instanceof Reply.Result address) {
+                    tunnels.open(channel, new String(address.body(), StandardCharsets.UTF_8), room -> {
+                        tunnelHasRoom = room;
+                        account();
+                    }, answer);
+                } else {
+                    answer.accept(way);
+                }
+            });
         }
 
         /** The first valid key on a connection pays for it. */
@@ -327,7 +350,7 @@ public final class ClientPort {
 
         private void account() {
             tab.hold(frameBytes + unreservedBytes.get());
-            gate.listen(unreservedBytes.get() <= PAUSE_BYTES);
+            gate.listen(tunnelHasRoom && unreservedBytes.get() <= PAUSE_BYTES);
         }
 
         /** Unread replies hold their tenants' shares, which those tenants' other clients need. */

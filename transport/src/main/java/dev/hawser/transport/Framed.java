@@ -62,6 +62,11 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(new FrameReader(maxFrameBytes, this::buffering), this);
     }
 
+    /** Stops reading frames, and leaves the socket open. Call it on the event loop, between reads. */
+    final void detach() {
+        channel.pipeline().remove(this).remove(FrameReader.class);
+    }
+
     protected final void enqueue(T item) {
         outbox.add(item);
         if (sharesFrames()) {

@@ -5,8 +5,6 @@ import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
 import io.netty.channel.Channel;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -17,37 +15,20 @@ public final class Lobby {
     private static final int PART_OF_CONNECTIONS = 2;
 
     private final Pools pools;
-    private final long capacity;
-    private final Consumer<Refusal> refused;
-    private final Set<Channel> waiting = new LinkedHashSet<>();
+    private final Seats waiting;
 
     public Lobby(Pools pools, Consumer<Refusal> refused) {
         this.pools = pools;
-        this.refused = refused;
-        capacity = pools.get(Resource.CONNECTIONS).capacity() / PART_OF_CONNECTIONS;
+        waiting = new Seats(pools.get(Resource.CONNECTIONS).capacity() / PART_OF_CONNECTIONS, refused);
     }
 
     public void enter(Channel channel) {
-        Channel evicted = null;
-        synchronized (this) {
-            if (waiting.size() >= capacity) {
-                evicted = waiting.iterator().next();
-                waiting.remove(evicted);
-            }
-            waiting.add(channel);
-        }
-        channel.closeFuture().addListener(closed -> leave(channel));
-        if (evicted != null) {
-            refused.accept(Refusal.TOO_MANY_CONNECTIONS);
-            evicted.close();
-        }
+        waiting.enter(channel);
     }
 
     /** The connection is in use, although it shows no key. */
-    synchronized void heard(Channel channel) {
-        if (waiting.remove(channel)) {
-            waiting.add(channel);
-        }
+    void heard(Channel channel) {
+        waiting.heard(channel);
     }
 
     /** Charges a connection to a payer until it closes. Past the payer's share it stays here, and this is false. */
@@ -56,12 +37,8 @@ public final class Lobby {
         if (!slot.add(Resource.CONNECTIONS, 1)) {
             return false;
         }
-        leave(channel);
+        waiting.leave(channel);
         channel.closeFuture().addListener(closed -> slot.close());
         return true;
-    }
-
-    private synchronized void leave(Channel channel) {
-        waiting.remove(channel);
     }
 }

@@ -9,7 +9,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,29 +54,9 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
      */
     public static CompletableFuture<NodeConnection> open(EventLoop loop, SslContext tls, String address, int node,
             IntToLongFunction keyFloor, int connectMillis, Listener listener) {
-        Sockets.Screen screen = found -> {
-            if (node != 0 && found.node() != node) {
-                throw new PeerRefusedException(Refusal.WRONG_NODE,
-                        "node " + found.node() + " answers at " + address + ", not node " + node);
-            }
-            if (found.rank() < keyFloor.applyAsLong(found.node())) {
-                throw new PeerRefusedException(Refusal.RETIRED_KEY,
-                        "node " + found.node() + " at " + address + " shows a retired key");
-            }
-        };
         CompletableFuture<NodeConnection> result = new CompletableFuture<>();
-        CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis, screen, secured -> {
-            if (!Protocol.CLIENT.isAgreedOn(secured.channel())) {
-                result.completeExceptionally(new PeerRefusedException(Refusal.WRONG_VERSION, explainMismatch(secured)));
-                return secured.channel().close().channel();
-            }
-            NodeConnection connection = new NodeConnection(secured, listener);
-            if (result.complete(connection)) {
-                connection.attach(MAX_REPLY_FRAME_BYTES);
-                return secured.channel();
-            }
-            return secured.channel().close().channel();
-        });
+        CompletableFuture<Channel> dialling = Sockets.dial(loop, tls, address, connectMillis,
+                found -> screen(found, address, node, keyFloor), secured -> adopt(secured, listener, result));
         dialling.whenComplete((channel, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
@@ -86,6 +68,79 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
             }
         });
         return result;
+    }
+
+    /** As {@link #open}, but through a {@link Request.Tunnel} at the member that answers at {@code address}. */
+    public static CompletableFuture<NodeConnection> openThrough(EventLoop loop, SslContext tls, String address,
+            int member,
+            int node, IntToLongFunction keyFloor, int connectMillis, Listener listener) {
+        CompletableFuture<NodeConnection> result = new CompletableFuture<>();
+        CompletableFuture<Reply> answer = new CompletableFuture<>();
+        CompletableFuture<NodeConnection> carrier = open(loop, tls, address, member, keyFloor, connectMillis,
+                new Listener() {
+                    @Override
+                    public void replied(long id, Reply reply) {
+                        answer.complete(reply);
+                    }
+
+                    @Override
+                    public void closed(@Nullable Throwable cause) {
+                        result.completeExceptionally(cause == null ? new ClosedChannelException() : cause);
+                    }
+                });
+        carrier.whenComplete((outer, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            result.exceptionally(given -> {
+                outer.close();
+                return outer;
+            });
+            outer.send(1, new Request.Tunnel(node, true));
+            answer.thenAcceptAsync(reply -> {
+                if (reply instanceof Reply.Failure refusal) {
+                    result.completeExceptionally(new IOException(refusal.message()));
+                } else if (outer.isOpen()) {
+                    outer.detach();
+                    Sockets.shakeHands(outer.channel, tls, secured -> {
+                        try {
+                            screen(secured.remote(), "the tunnel's end", node, keyFloor);
+                            adopt(secured, listener, result);
+                        } catch (PeerRefusedException refused) {
+                            result.completeExceptionally(refused);
+                        }
+                    }, result::completeExceptionally);
+                }
+            }, loop);
+        });
+        result.whenComplete((connection, failure) -> carrier.cancel(false));
+        return result;
+    }
+
+    private static void screen(Identity found, String address, int node, IntToLongFunction keyFloor)
+            throws PeerRefusedException {
+        if (node != 0 && found.node() != node) {
+            throw new PeerRefusedException(Refusal.WRONG_NODE,
+                    "node " + found.node() + " answers at " + address + ", not node " + node);
+        }
+        if (found.rank() < keyFloor.applyAsLong(found.node())) {
+            throw new PeerRefusedException(Refusal.RETIRED_KEY,
+                    "node " + found.node() + " at " + address + " shows a retired key");
+        }
+    }
+
+    private static Channel adopt(Sockets.Secured secured, Listener listener, CompletableFuture<NodeConnection> result) {
+        if (!Protocol.CLIENT.isAgreedOn(secured.channel())) {
+            result.completeExceptionally(new PeerRefusedException(Refusal.WRONG_VERSION, explainMismatch(secured)));
+            return secured.channel().close().channel();
+        }
+        NodeConnection connection = new NodeConnection(secured, listener);
+        if (result.complete(connection)) {
+            connection.attach(MAX_REPLY_FRAME_BYTES);
+            return secured.channel();
+        }
+        return secured.channel().close().channel();
     }
 
     private static String explainMismatch(Sockets.Secured secured) {

@@ -1,9 +1,11 @@
 package dev.hawser.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -31,8 +33,11 @@ public enum Protocol {
     }
 
     private static String agreedOn(Channel channel) {
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
-        String agreed = tls == null ? null : tls.applicationProtocol();
+        String agreed = null;
+        // In a tunnel, the innermost handshake is the one with the far end.
+        for (Map.Entry<String, ChannelHandler> each : channel.pipeline()) {
+            agreed = each.getValue() instanceof SslHandler tls ? tls.applicationProtocol() : agreed;
+        }
         return agreed == null ? "" : agreed;
     }
 

@@ -298,6 +298,12 @@ public final class FailureDetector {
         return heartbeat != null && heartbeat.hearsYou();
     }
 
+    /** Whether a peer is reachable, and its next heartbeat is not even late. From any thread. */
+    boolean isHeardNow(int node) {
+        Heard last = heard.get(node);
+        return last != null && reachable(node) && loop.platform.awakeNanos() - last.awakeAt < patience(last) * 3 / 4;
+    }
+
     /** Whether this node has lately reached no peer at all. It lasts long enough for all to be heard again. */
     public boolean wasCutOff() {
         return cutOffUntil - loop.now() > 0;

@@ -7,6 +7,7 @@ import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Io;
+import dev.hawser.engine.liveness.WayRound;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.protocol.crypto.Signer;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What answers at the nodes' client addresses: a node's own process, or a liar with one of its keys. */
 final class ClientPorts {
@@ -37,7 +39,8 @@ final class ClientPorts {
     }
 
     /** Completes {@code opening} as a handshake would. While nothing answers, it is for the client to give up. */
-    void dial(SimulatedIo io, String address, int wanted, IntToLongFunction keyFloor, NodeConnection.Listener listener,
+    void dial(SimulatedIo io, @Nullable Boot carrier, String address, int wanted, IntToLongFunction keyFloor,
+            NodeConnection.Listener listener,
             CompletableFuture<Io.Connection> opening) {
         List<Machine> there = world.machines().stream().filter(each -> Keys.clientAddress(each.node).equals(address))
                 .toList();
@@ -48,10 +51,11 @@ final class ClientPorts {
         Machine machine = world.dice.pick(there);
         Signer impostor = liars.impostorAt(machine.node);
         Boot boot = impostor == null ? machine.boot() : null;
-        if (!io.carries(machine, true) || !io.carries(machine, false) || (boot != null && boot.isPaused())) {
+        if (!io.carries(carrier, machine, true) || !io.carries(carrier, machine, false)
+                || (boot != null && boot.isPaused())) {
             io.later(REDIAL, () -> {
                 if (!opening.isDone()) {
-                    dial(io, address, wanted, keyFloor, listener, opening);
+                    dial(io, carrier, address, wanted, keyFloor, listener, opening);
                 }
             });
             return;
@@ -66,7 +70,7 @@ final class ClientPorts {
             } else if (shown.rank() < keyFloor.applyAsLong(shown.node())) {
                 opening.completeExceptionally(new PeerRefusedException(Refusal.RETIRED_KEY, "it shows a retired key"));
             } else {
-                opening.complete(new SimulatedConnection(io, this, machine, boot, shown, listener));
+                opening.complete(new SimulatedConnection(io, this, carrier, machine, boot, shown, listener));
             }
         });
     }
@@ -90,6 +94,9 @@ final class ClientPorts {
         Identity shown = connection.node();
         if (boot == null) {
             reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is down"));
+        } else if (request instanceof Request.Tunnel tunnel) {
+            boot.later(0, () -> reply.accept(
+                    WayRound.to(tunnel.node(), boot.engine().failureDetector(), boot.engine().directory().topology())));
         } else if (request instanceof Request.Keyless) {
             boot.later(0, () -> boot.engine().handle(request, Pools.forMemory(0).open(Payer.STRANGERS), reply));
         } else if (Pass.isOne(request.key()) && !request.key().startsWith(Pass.addressee(shown.node(), shown.rank()))) {

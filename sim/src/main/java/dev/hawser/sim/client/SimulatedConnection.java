@@ -6,6 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Io;
 import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Words;
 import dev.hawser.sim.world.World;
@@ -49,7 +50,8 @@ final class SimulatedConnection implements Io.Connection {
         }
 
         private void deliver() {
-            if (!io.carries(machine, towardsNode) || (towardsNode && isServed() && boot != null && boot.isPaused())) {
+            if (!io.carries(carrier, machine, towardsNode)
+                    || (towardsNode && isServed() && boot != null && boot.isPaused())) {
                 if (open) {
                     deliverIn(RETRANSMIT);
                 }
@@ -66,6 +68,7 @@ final class SimulatedConnection implements Io.Connection {
     final Machine machine;
     /** The process that accepted it, or null if an impostor did. */
     final @Nullable Boot boot;
+    private final @Nullable Boot carrier;
     private final World world;
     private final SimulatedIo io;
     private final ClientPorts ports;
@@ -76,13 +79,15 @@ final class SimulatedConnection implements Io.Connection {
     private boolean open = true;
     private long heard;
 
-    SimulatedConnection(SimulatedIo io, ClientPorts ports, Machine machine, @Nullable Boot boot, Identity node,
+    SimulatedConnection(SimulatedIo io, ClientPorts ports, @Nullable Boot carrier, Machine machine, @Nullable Boot boot,
+            Identity node,
             NodeConnection.Listener listener) {
         world = io.world;
         this.io = io;
         this.ports = ports;
         this.machine = machine;
         this.boot = boot;
+        this.carrier = carrier;
         this.node = node;
         this.listener = listener;
         heard = world.scheduler.now();
@@ -152,6 +157,9 @@ final class SimulatedConnection implements Io.Connection {
         if (open) {
             heard = world.scheduler.now();
             world.trace(() -> this + " #" + id + " gives " + Words.of(reply));
+            if (carrier != null && reply instanceof Reply.Appended) {
+                world.reach(Landmark.APPENDED_BY_DETOUR);
+            }
             listener.replied(id, reply);
         }
     }

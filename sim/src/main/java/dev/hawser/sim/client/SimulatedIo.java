@@ -4,14 +4,18 @@ import static dev.hawser.sim.world.Scheduler.MICRO;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 
 import dev.hawser.client.Io;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;
 import dev.hawser.transport.NodeConnection;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -44,6 +48,8 @@ public final class SimulatedIo implements Io {
     private long wallOriginMillis = 1_800_000_000_000L;
     private long suspendedNanos;
     private long pausedAt;
+    private int tunnelsDialled;
+    private boolean tunnelsFail;
     private boolean paused;
     private boolean suspended;
 
@@ -107,12 +113,31 @@ public final class SimulatedIo implements Io {
         unreachable = nodes;
     }
 
+    /** Leaves this client no way round to a node that it cannot reach. */
+    public void failTunnels() {
+        tunnelsFail = true;
+    }
+
+    public int tunnelsDialled() {
+        return tunnelsDialled;
+    }
+
     /** Adds a delay each way between this client and a node. */
     public void lag(int node, long nanos) {
         lag.put(node, nanos);
     }
 
-    boolean carries(Machine node, boolean towardsNode) {
+    /** {@code carrier} is the process that runs a tunnel to the node, if there is one. */
+    boolean carries(@Nullable Boot carrier, Machine node, boolean towardsNode) {
+        if (carrier == null) {
+            return carries(node, towardsNode);
+        }
+        Machine member = carrier.machine;
+        return carrier.isAlive() && !carrier.isPaused() && carries(member, towardsNode)
+                && (towardsNode ? world.network.carries(member, node) : world.network.carries(node, member));
+    }
+
+    private boolean carries(Machine node, boolean towardsNode) {
         return !unreachable.contains(node.node) && (neighbour == null || !world.machines().contains(neighbour)
                 || (towardsNode ? world.network.carries(neighbour, node) : world.network.carries(node, neighbour)));
     }
@@ -176,7 +201,23 @@ public final class SimulatedIo implements Io {
     public CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
         CompletableFuture<Connection> opening = new Unforgiving<>();
-        ports.dial(this, address, node, keyFloor, listener, opening);
+        ports.dial(this, null, address, node, keyFloor, listener, opening);
+        return opening;
+    }
+
+    @Override
+    public CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+            NodeConnection.Listener listener) {
+        CompletableFuture<Connection> opening = new Unforgiving<>();
+        Boot carrier = world.machines().stream().filter(each -> each.node == member).map(Machine::boot)
+                .filter(Objects::nonNull).findFirst().orElse(null);
+        world.trace(() -> this + " dials n" + node + " through n" + member);
+        tunnelsDialled++;
+        if (carrier == null || tunnelsFail) {
+            execute(() -> opening.completeExceptionally(new ConnectException("Connection refused")));
+        } else {
+            ports.dial(this, carrier, Keys.clientAddress(node), node, keyFloor, listener, opening);
+        }
         return opening;
     }
 

@@ -199,6 +199,7 @@ public final class Workload implements Watcher {
                 case 2 -> sleepInMidCall(program);
                 case 3 -> io.stepWallClock(dice.nextLong(program.suspends ? 0 : -60_000, 60_000));
                 case 4 -> leaveWithLiars(io);
+                case 5, 6 -> loseOneNode(io);
                 default -> {
                 }
             }
@@ -213,6 +214,14 @@ public final class Workload implements Watcher {
         io.cutOffFrom(world.machines().stream().map(machine -> machine.node)
                 .filter(node -> !liars.nodes().contains(node)).collect(Collectors.toSet()));
         world.scheduler.after(dice.spread(100 * MILLI, 9 * SECOND), () -> io.cutOffFrom(Set.of()));
+    }
+
+    /** If that node leads a shard, the program's appends must go round. */
+    private void loseOneNode(SimulatedIo io) {
+        if (!liars.areBiding()) {
+            io.cutOffFrom(Set.of(dice.pick(world.machines()).node));
+            world.scheduler.after(dice.spread(SECOND, 9 * SECOND), () -> io.cutOffFrom(Set.of()));
+        }
     }
 
     private void sleepInMidCall(Program program) {

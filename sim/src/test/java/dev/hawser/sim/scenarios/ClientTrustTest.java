@@ -186,6 +186,7 @@ class ClientTrustTest {
         Stage.play(stage -> {
             Application client = served(stage, new Applications(stage.world));
             client.io.cutOffFrom(Set.of(stage.a.node));
+            client.io.failTunnels();
             stage.run(OUTLAST);
             String why = assertInstanceOf(Reply.Failure.class, outcome(stage, client.call(stage.newAppend())))
                     .message();
