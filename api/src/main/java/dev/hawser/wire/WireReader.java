@@ -100,11 +100,15 @@ public final class WireReader {
     /** Refuses what {@link #string} refuses, and makes no string if the text is ASCII. */
     public void skipString() {
         int start = position();
-        int bits = 0;
-        for (int left = smallNumber(); left > 0; left--) {
+        int left = smallNumber();
+        long bits = 0;
+        for (; left >= Long.BYTES; left -= Long.BYTES) {
+            bits |= i64();
+        }
+        for (; left > 0; left--) {
             bits |= u8();
         }
-        if (bits >= 0x80) {
+        if ((bits & 0x8080808080808080L) != 0) {
             buffer.position(start);
             string();
         }

@@ -1,6 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -84,19 +85,11 @@ final class AckTracker {
 
     /** Records a node's ack of an entry that this replica holds. */
     void matched(int node, long index, Incarnation incarnation) {
-        matched(find(node), index, incarnation.incarnationId(), Quorum.provenRecoveryStatus(node, incarnation, peers));
-    }
-
-    /** The same, from a node that is recovered. */
-    void matchedRecovered(int node, long index, long incarnationId) {
-        matched(find(node), index, incarnationId, RecoveryStatus.RECOVERED);
-    }
-
-    private void matched(int at, long index, long incarnationId, RecoveryStatus recoveryStatus) {
-        if (at >= 0 && (seats[at + INCARNATION_ID] != incarnationId || index >= seats[at + INDEX])) {
+        int at = find(node);
+        if (at >= 0 && (seats[at + INCARNATION_ID] != incarnation.incarnationId() || index >= seats[at + INDEX])) {
             seats[at + INDEX] = index;
-            seats[at + INCARNATION_ID] = incarnationId;
-            seats[at + RECOVERY_STATUS] = recoveryStatus.ordinal();
+            seats[at + INCARNATION_ID] = incarnation.incarnationId();
+            seats[at + RECOVERY_STATUS] = Quorum.provenRecoveryStatus(node, incarnation, peers).ordinal();
         }
     }
 
@@ -193,5 +186,11 @@ final class AckTracker {
             }
         }
         return -1;
+    }
+
+    long peek(int depth) {
+        return depth == 0
+                ? members + ReadAhead.field(aside)
+                : seats[0] + seats[seats.length / 2] + seats[seats.length - 1];
     }
 }

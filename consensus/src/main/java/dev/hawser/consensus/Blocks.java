@@ -3,6 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.peer.gate.Gate;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.Block;
@@ -31,6 +32,7 @@ public final class Blocks {
     private static final int MAX_EARLY_ACKS = 1024;
     /** While a member is down, no block has every ack. A leader probes for whatever it has forgotten. */
     private static final int MAX_HELD_ENTRIES = 1 << 16;
+    private static final int HURRIED_TICKS = 2;
 
     private final Host host;
     private final IntFunction<@Nullable Replica> replicas;
@@ -40,6 +42,13 @@ public final class Blocks {
     /** By sender and root, oldest first. */
     private final Map<Integer, LinkedHashMap<Hash, Verified>> earlyAcks = new TreeMap<>();
     private final List<HeldBlock> unacked = new ArrayList<>();
+    /** Those with acks or a sync to count in this turn. */
+    private final List<HeldBlock> due = new ArrayList<>();
+    /** Those whose acks were too few to be worth a pass over their replicas. */
+    private final List<HeldBlock> uncounted = new ArrayList<>();
+    /** Until this many ticks have passed, every ack is counted as it comes. */
+    private int hurriedTicks;
+    private long tickedAt;
     private int heldEntries;
 
     public Blocks(Host host, IntFunction<@Nullable Replica> replicas) {
@@ -51,12 +60,14 @@ public final class Blocks {
         List<Integer> others = configuration.members().stream().map(Configuration.Member::node)
                 .filter(node -> node != host.self()).sorted().toList();
         List<Integer> listeners = others.stream().filter(node -> !MemberSet.isCopying(configuration, node)).toList();
-        return sets.computeIfAbsent(List.of(others, listeners), _ -> new MemberSet(this, others, listeners));
+        MemberSet set = sets.computeIfAbsent(List.of(others, listeners), _ -> new MemberSet(this, others, listeners));
+        set.usedBy(configuration);
+        return set;
     }
 
-    /** Whether {@link #sendAcks} has any to send. */
+    /** Whether {@link #count} or {@link #sendAcks} has anything to do. */
     public boolean owesAcks() {
-        return !unacked.isEmpty();
+        return !unacked.isEmpty() || !due.isEmpty();
     }
 
     /** The first step of a flush. It can ask for flushes of replicas. */
@@ -83,11 +94,15 @@ public final class Blocks {
     private void publish(MemberSet set, Block block, Seal seal, List<Leader> makers) {
         BlockSeal kept = new BlockSeal(block.hashes(), seal);
         HeldBlock taken = new HeldBlock(block, host.now());
+        Replica[] addressed = new Replica[block.size()];
+        Arrays.setAll(addressed, entry -> makers.get(entry).replica());
+        ReadAhead.of(addressed, Replica.DEPTHS, Replica::peekToAppend);
         BitSet[] skipped = new BitSet[set.others.length];
         Arrays.setAll(skipped, _ -> new BitSet(0));
         for (int entry = 0; entry < block.size(); entry++) {
             makers.get(entry).publish(block, entry, kept, taken, skipped);
         }
+        taken.store(host, block, kept);
         hold(taken);
         for (int seat = 0; seat < skipped.length; seat++) {
             if (skipped[seat].cardinality() < block.size()) {
@@ -102,16 +117,25 @@ public final class Blocks {
         BlockSeal kept = new BlockSeal(block.hashes(), message.seal());
         HeldBlock taken = new HeldBlock(block, host.now());
         IntFunction<Verified> expanded = Gate.expand(verified, message);
+        @Nullable
+        Replica[] addressed = new Replica[block.size()];
+        for (int entry = 0; entry < addressed.length; entry++) {
+            addressed[entry] = replicas.apply(block.shard(entry));
+        }
+        ReadAhead.of(addressed, Replica.DEPTHS, Replica::peekToAppend);
         for (int entry = 0; entry < block.size(); entry++) {
             if (!message.skipped().get(entry)) {
                 Replica replica = replicas.apply(block.shard(entry));
                 if (replica != null && Inbox.takes(replica, verified.from(), block, entry, kept)) {
                     taken.took(entry, replica);
                 } else {
+                    // It may follow, or replace, an entry that has been taken.
+                    taken.store(host, block, kept);
                     unusual.accept(expanded.apply(entry));
                 }
             }
         }
+        taken.store(host, block, kept);
         hold(taken);
     }
 
@@ -122,13 +146,14 @@ public final class Blocks {
         host.afterSync(() -> {
             block.synced();
             unacked.add(block);
+            countSoon(block);
         });
         forget(block.root);
         held.put(block.root, block);
         heldEntries += block.size();
         for (Map<Hash, Verified> early : earlyAcks.values()) {
             Verified ack = early.remove(block.root);
-            if (ack != null && !host.membership().isRetired(ack.from().node(), ack.from().keyRank())) {
+            if (ack != null) {
                 onAck(ack, (Message.BlockAck) ack.message());
             }
         }
@@ -147,12 +172,43 @@ public final class Blocks {
             if (early.size() > MAX_EARLY_ACKS) {
                 early.pollFirstEntry();
             }
-        } else if (block.count(verified, ack.excluded())) {
-            forget(ack.root());
+        } else if (block.heard(verified, ack.excluded())) {
+            countSoon(block);
+            if (block.isAckedByAll()) {
+                forget(ack.root());
+            }
+        }
+    }
+
+    /**
+     * A replica has left the cache by the time that an ack comes, so it is visited once, when the acks can commit its
+     * entry. To count one later is as safe as if the network had delayed it.
+     */
+    private void countSoon(HeldBlock block) {
+        (hurriedTicks > 0 || block.mayCommit() ? due : uncounted).add(block);
+    }
+
+    /** Counts the acks and syncs that have been noted. Call it once a turn, when its arrivals have been taken. */
+    public void count() {
+        due.forEach(block -> block.count(host));
+        due.clear();
+    }
+
+    /** A member has acked shard by shard, so a block's acks may complete a quorum however few they are. */
+    void hurry() {
+        hurriedTicks = HURRIED_TICKS;
+        if (!uncounted.isEmpty()) {
+            due.addAll(uncounted);
+            uncounted.clear();
         }
     }
 
     public void tick() {
+        // A single ack that came before the block may be what the block's acks lack.
+        uncounted.removeIf(block -> block.takenAt - tickedAt < 0 && due.add(block));
+        tickedAt = host.now();
+        count();
+        hurriedTicks = Math.max(0, hurriedTicks - 1);
         while (!held.isEmpty() && host.now() - held.firstEntry().getValue().takenAt > host.timing().patience()) {
             forget(held.firstEntry().getKey());
         }

@@ -57,20 +57,14 @@ final class Candidate {
             // Not before, since a heartbeat can overtake the resignation that names this replica.
             cause = follower.electionTimer.cause();
             host.elections().began(replica.shard, cause, replica.leader());
-        } else {
-            host.elections().won(cause);
-        }
-        replica.adopt(proof, host.self());
-        if (!ballot.preVote()) {
-            Leader leader = new Leader(replica, proof);
-            replica.become(leader);
-            leader.announce();
-        } else {
             ballot = ballot.asBinding();
             votes.clear();
-            replica.become(new Follower(replica, this));
+            Roles.wonPreVotes(replica, proof, this);
             voteRequest(proof);
             host.afterSync(this::voteForSelf);
+        } else {
+            host.elections().won(cause);
+            Roles.wonVotes(replica, proof);
         }
     }
 

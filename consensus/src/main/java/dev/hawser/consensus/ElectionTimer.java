@@ -1,6 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Objects;
@@ -204,5 +205,9 @@ final class ElectionTimer {
 
     private long withJitter(long wait) {
         return wait + Math.floorMod(host.random(), wait);
+    }
+
+    long peek() {
+        return heardAt + ReadAhead.field(campaign);
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -61,15 +62,11 @@ final class Follower implements Role {
         if (rejection != null) {
             return rejection;
         }
-        electionTimer.heardLeader();
-        if (fresh.isEmpty()) {
-            replica.ackSoon();
-        } else if (!takesEntries() && fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch)) {
-            return null;
-        }
         boolean free = fresh.isEmpty() || TailBudget.isFree(log, fresh);
-        if (!free && !hasRoom()) {
+        if (!admits(fresh.stream().anyMatch(batch -> batch.first().body() instanceof EventBatch), free)) {
             return null;
+        } else if (fresh.isEmpty()) {
+            replica.ackSoon();
         }
         agreed = Math.max(agreed, batches.getLast().last().index());
         for (SealedBatch batch : fresh) {
@@ -126,8 +123,7 @@ final class Follower implements Role {
         if (rejection != null) {
             return rejection;
         }
-        electionTimer.heardLeader();
-        if (takesEntries() && hasRoom()) {
+        if (admits(true, false)) {
             agreed = Math.max(agreed, run.end().index());
             replica.append(run);
             replica.charge(from.node(), log.lastIndex(), TailBudget.RUN_BYTES);
@@ -148,22 +144,30 @@ final class Follower implements Role {
 
     /** Takes an entry of the leader's block, if {@link #onAppend} would simply add it to the log's end. */
     boolean takes(Peer from, Block block, int entry, BlockSeal seal) {
-        if (!log.isExtendedBy(block, entry) || AppendRules.checkSealer(log.activeConfiguration(), seal.onRoot()) != null
-                || !takesEntries()) {
+        if (!log.isExtendedBy(block, entry)
+                || AppendRules.checkSealer(log.activeConfiguration(), seal.onRoot()) != null) {
             return false;
         }
         long bytes = TailBudget.bytesOfBatch(block.events(entry));
         boolean free = TailBudget.isFree(log, block.index(entry), bytes);
-        if (!free && !host.tails().hasRoom(replica, from.node())) {
+        if (!admits(true, free)) {
             return false;
         }
-        electionTimer.heardLeader();
-        replica.append(block, entry, seal);
+        log.append(block, entry, seal);
         if (!free) {
             replica.charge(from.node(), block.index(entry), bytes);
             askProofIfLong();
         }
         return true;
+    }
+
+    /**
+     * Whether entries that have passed their checks are added now, however they came. Those that are {@code free} need no
+     * room in the {@link TailBudget}.
+     */
+    private boolean admits(boolean haveEvents, boolean free) {
+        electionTimer.heardLeader();
+        return (!haveEvents || takesEntries()) && (free || hasRoom());
     }
 
     private void askProofIfLong() {
@@ -351,5 +355,10 @@ final class Follower implements Role {
         boolean copying = log.lastIndex() - log.committedIndex() >= COPIED_TAIL
                 && replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED;
         return copying ? host.timing().patience() : host.resendAfter();
+    }
+
+    @Override
+    public long peek(int depth) {
+        return depth == 0 ? ReadAhead.field(electionTimer) : electionTimer.peek();
     }
 }

@@ -2,20 +2,32 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.log.Block;
+import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.trust.Membership;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a node remembers of a block, without its bytes, until it has acked it and counted the others' acks. */
 final class HeldBlock {
+    private record Heard(Verified verified, BitSet excluded) {
+        boolean covers(int entry, Replica replica) {
+            return !excluded.get(entry) && verified.isFromMemberOf(replica.shard)
+                    && !replica.distrusts(verified.from().node(), verified.from().keyRank());
+        }
+    }
+
     final Hash root;
     final long takenAt;
-    private final long[] hashes;
     /** Null where the entry was not taken from this block. */
     private final @Nullable Replica[] replicas;
+    private final int[] shards;
     private final long[] terms;
     private final long[] indexes;
     /** How often each replica's log had been cut when it took the entry. */
@@ -24,14 +36,23 @@ final class HeldBlock {
     private @Nullable MemberSet members;
     /** By their seats in {@link #members}. */
     private int ackers;
+    /** Taken, and not yet given to the store. */
+    private final BitSet unstored = new BitSet();
+    private boolean synced;
+    /** Whether the host has been told that the entries are about to commit. */
+    private boolean expected;
+    /** What has been noted for the block, and has yet to be counted for its entries. */
+    private final List<Heard> uncounted = new ArrayList<>();
+    private boolean syncIsUncounted;
     /** Whether more acks would change nothing: all is committed, and no entry is this node's own. */
     private boolean settled;
 
     HeldBlock(Block block, long now) {
         root = block.root();
         takenAt = now;
-        hashes = block.hashes();
         replicas = new Replica[block.size()];
+        shards = new int[block.size()];
+        Arrays.setAll(shards, block::shard);
         terms = new long[block.size()];
         indexes = new long[block.size()];
         cuts = new int[block.size()];
@@ -39,10 +60,22 @@ final class HeldBlock {
 
     void took(int entry, Replica replica) {
         replicas[entry] = replica;
+        unstored.set(entry);
         terms[entry] = replica.log.lastTerm();
         indexes[entry] = replica.log.lastIndex();
         cuts[entry] = replica.log.cuts();
         members = members == null ? replica.members() : members;
+    }
+
+    /** Stores what has been taken since the last call. Nothing else may happen to those replicas until then. */
+    void store(Host host, Block block, BlockSeal seal) {
+        if (!unstored.isEmpty()) {
+            host.append(block, unstored, seal);
+            for (int entry = unstored.nextSetBit(0); entry >= 0; entry = unstored.nextSetBit(entry + 1)) {
+                Objects.requireNonNull(replicas[entry]).storedFromBlock();
+            }
+            unstored.clear();
+        }
     }
 
     int size() {
@@ -54,13 +87,17 @@ final class HeldBlock {
         return members;
     }
 
+    /** Each replica knows at once, since it must never report less than the block's ack will claim. */
     void synced() {
+        ReadAhead.of(replicas, 2, Replica::peekToSync);
         for (int entry = 0; entry < replicas.length; entry++) {
             Replica replica = replicas[entry];
-            if (replica != null && replica.log.markSynced(indexes[entry], cuts[entry])) {
-                replica.countSync();
+            if (replica != null) {
+                replica.log.markSynced(indexes[entry], cuts[entry]);
             }
         }
+        synced = true;
+        syncIsUncounted = true;
     }
 
     /**
@@ -82,28 +119,67 @@ final class HeldBlock {
         return excluded.cardinality() == replicas.length ? null : new Message.BlockAck(root, excluded);
     }
 
-    /**
-     * Counts a member's ack for each entry that it covers, and returns whether every member has now acked. Only a
-     * member's first ack counts, or its few bytes could cost a pass over the block again and again.
-     */
-    boolean count(Verified verified, BitSet excluded) {
-        MemberSet set = Objects.requireNonNull(members);
-        int seat = set.seatOf(verified.from().node());
+    /** Notes an ack, and says whether it is that member's first. A repeat must not cost a pass over the block. */
+    boolean heard(Verified verified, BitSet excluded) {
+        int seat = Objects.requireNonNull(members).seatOf(verified.from().node());
         if (seat < 0 || (ackers & 1 << seat) != 0) {
             return false;
         }
         ackers |= 1 << seat;
+        uncounted.add(new Heard(verified, excluded));
+        return true;
+    }
+
+    /** Whether enough members have the block for their acks alone to commit anything. */
+    boolean mayCommit() {
+        return Integer.bitCount(ackers) + (synced ? 1 : 0) >= Objects.requireNonNull(members).leastQuorum();
+    }
+
+    boolean isAckedByAll() {
+        return Integer.bitCount(ackers) == Objects.requireNonNull(members).others.length;
+    }
+
+    /** Counts all that has been noted, in one visit to each replica. A key may have been retired since its ack came. */
+    void count(Host host) {
+        Membership membership = host.membership();
+        uncounted.removeIf(
+                ack -> settled || membership.isRetired(ack.verified.from().node(), ack.verified.from().keyRank()));
+        if (uncounted.isEmpty() && !syncIsUncounted) {
+            return;
+        }
+        ReadAhead.of(replicas, Replica.DEPTHS, Replica::peekToCount);
+        if (mayCommit() && !expected) {
+            expected = true;
+            host.expectCommits(shards);
+        }
         boolean open = false;
-        for (int entry = 0; entry < replicas.length && !settled; entry++) {
+        for (int entry = 0; entry < replicas.length; entry++) {
             Replica replica = replicas[entry];
             if (replica != null) {
-                if (!excluded.get(entry) && verified.isFromMemberOf(replica.shard)) {
-                    replica.onBlockAck(verified.from(), terms[entry], indexes[entry], hashes, entry * MerkleTree.WORDS);
-                }
+                count(entry, replica);
                 open |= replica.leads() || replica.log.committedIndex() < indexes[entry];
             }
         }
         settled = !open;
-        return Integer.bitCount(ackers) == set.others.length;
+        syncIsUncounted = false;
+        uncounted.clear();
+    }
+
+    /** Nearly always the acks that are counted together commit the entry, and its replica need not tally them. */
+    private void count(int entry, Replica replica) {
+        int covering = 0;
+        for (int i = 0; i < uncounted.size() && replica.stillHolds(terms[entry], cuts[entry]); i++) {
+            covering |= uncounted.get(i).covers(entry, replica) ? 1 << i : 0;
+        }
+        if (covering != 0 && replica.members().equals(members)) {
+            replica.commitIfAckedBy(Integer.bitCount(covering), indexes[entry]);
+        }
+        for (; covering != 0; covering &= covering - 1) {
+            replica.onBlockAck(uncounted.get(Integer.numberOfTrailingZeros(covering)).verified.from().node(),
+                    indexes[entry]);
+        }
+        if (syncIsUncounted) {
+            replica.countSync();
+        }
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.trust.Membership;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,11 @@ public interface Host {
     /** Has the store read back the shard's first few spilled runs, and then says whether it could. */
     void readBack(int shard, Consumer<Boolean> then);
 
-    /** Stores an entry of a block at the end of its shard's log. */
-    void append(Block block, int entry, BlockSeal seal);
+    /** Stores some entries of a block, each at the end of its shard's log. */
+    void append(Block block, BitSet entries, BlockSeal seal);
+
+    /** A hint that these shards are about to commit. */
+    void expectCommits(int[] shards);
 
     Blocks blocks();
 

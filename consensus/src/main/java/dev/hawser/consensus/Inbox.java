@@ -49,21 +49,27 @@ final class Inbox {
         };
     }
 
-    /** Returns false, having changed nothing, unless the entry is the next from the leader of the replica's term. */
+    /** Returns false, with the log unchanged, unless the entry is the next from the leader of the replica's term. */
     static boolean takes(Replica replica, Peer from, Block block, int entry, BlockSeal seal) {
-        return block.term(entry) == replica.term() && replica.leader() == from.node()
-                && !replica.distrusts(from.node(), from.keyRank()) && replica.role() instanceof Follower follower
+        Follower follower = followerOf(replica, from.node(), block.term(entry));
+        return follower != null && !replica.distrusts(from.node(), from.keyRank())
                 && follower.takes(from, block, entry, seal);
     }
 
     private static @Nullable Rejection fromLeader(Replica replica, int from, long claimedTerm,
             Function<Follower, @Nullable Rejection> action) {
-        if (claimedTerm != replica.term()) {
-            return Terms.refuse(replica, from, claimedTerm);
+        Follower follower = followerOf(replica, from, claimedTerm);
+        if (follower != null) {
+            return action.apply(follower);
         }
-        return replica.role() instanceof Follower follower && replica.leader() == from
-                ? action.apply(follower)
-                : Rejection.NOT_LEADER;
+        return claimedTerm == replica.term() ? Rejection.NOT_LEADER : Terms.refuse(replica, from, claimedTerm);
+    }
+
+    /** Null unless the sender is the proven leader of the term that it claims, and that is the replica's. */
+    private static @Nullable Follower followerOf(Replica replica, int from, long claimedTerm) {
+        return claimedTerm == replica.term() && replica.leader() == from && replica.role() instanceof Follower follower
+                ? follower
+                : null;
     }
 
     private static @Nullable Rejection onAck(Replica replica, int from, Message.Ack ack) {
@@ -89,9 +95,9 @@ final class Inbox {
         }
         AckTracker ackTracker = replica.ackTracker();
         if (ofThisTerm && news && ackTracker.isMember(from)) {
+            replica.host.blocks().hurry();
             if (held) {
-                ackTracker.matched(from, synced.index(), ack.incarnation());
-                replica.deriveCommit();
+                replica.countAck(from, synced.index(), ack.incarnation());
             } else if (ahead) {
                 ackTracker.ahead(from, ack);
             }

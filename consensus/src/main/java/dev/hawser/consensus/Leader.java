@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
@@ -147,11 +148,15 @@ final class Leader implements Role {
         });
     }
 
+    Replica replica() {
+        return replica;
+    }
+
     /** Appends one of its entries, now sealed in a block, and marks it as skipped for each member that cannot take it. */
     void publish(Block block, int entry, BlockSeal seal, HeldBlock taken, BitSet[] skipped) {
         boolean leads = equals(replica.role());
         if (leads) {
-            replica.append(block, entry, seal);
+            log.append(block, entry, seal);
             taken.took(entry, replica);
         }
         for (int seat = 0; seat < skipped.length; seat++) {
@@ -302,6 +307,26 @@ final class Leader implements Role {
         Message.Resign resign = new Message.Resign(replica.shard, replica.term(), next);
         successor = 0;
         replica.broadcast(resign);
-        replica.become(new Follower(replica, null));
+        Roles.withdrew(replica);
+    }
+
+    @Override
+    public long peek(int depth) {
+        if (depth < 2) {
+            return depth == 0 ? successor + ReadAhead.field(progresses) : progresses.length;
+        }
+        long sum = 0;
+        for (Progress progress : progresses) {
+            sum += progress.peek();
+        }
+        return sum;
+    }
+
+    long peekToPropose(int depth) {
+        return switch (depth) {
+            case 0 -> successor + ReadAhead.field(head);
+            case 1 -> head.index() + unsealed.size();
+            default -> head.hash().a();
+        };
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Configuration;
@@ -22,6 +23,7 @@ final class MemberSet {
     private List<Entry> entries = new ArrayList<>();
     private List<Leader> makers = new ArrayList<>();
     private int bytes;
+    private int leastQuorum = Integer.MAX_VALUE;
 
     MemberSet(Blocks blocks, List<Integer> others, List<Integer> listeners) {
         this.blocks = blocks;
@@ -33,6 +35,15 @@ final class MemberSet {
     static boolean isCopying(Configuration configuration, int node) {
         Configuration.Member member = configuration.member(node);
         return member == null || (member.incarnationId() == 0 && !configuration.isVoter(node));
+    }
+
+    void usedBy(Configuration configuration) {
+        leastQuorum = Math.min(leastQuorum, Shards.majority(configuration.voters().size()));
+    }
+
+    /** Fewer acks than this commit nothing, in any configuration of these nodes. */
+    int leastQuorum() {
+        return leastQuorum;
     }
 
     int seatOf(int node) {

@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.Position;
@@ -28,6 +29,8 @@ final class Progress implements Backlog {
 
     private long boot;
     private @Nullable Incarnation incarnation;
+    /** The id of {@link #incarnation} if that is recovered, and otherwise 0. It spares each ack a cache miss. */
+    private long recoveredId;
     private long sent;
     private long matched;
     /** The term of the member's last entry if that entry is not in this log, otherwise 0. */
@@ -77,8 +80,7 @@ final class Progress implements Backlog {
     }
 
     void onRecoveredAck(long index, long incarnationId) {
-        if (incarnation == null || incarnation.incarnationId() != incarnationId
-                || incarnation.recoveryStatus() != RecoveryStatus.RECOVERED) {
+        if (recoveredId != incarnationId) {
             hear(new Incarnation(incarnationId, RecoveryStatus.RECOVERED));
         }
         match(index);
@@ -89,8 +91,13 @@ final class Progress implements Backlog {
             matched = 0;
         }
         if (!heard.equals(incarnation)) {
-            incarnation = heard;
+            setIncarnation(heard);
         }
+    }
+
+    private void setIncarnation(@Nullable Incarnation heard) {
+        incarnation = heard;
+        recoveredId = heard != null && heard.recoveryStatus() == RecoveryStatus.RECOVERED ? heard.incarnationId() : 0;
     }
 
     private void match(long index) {
@@ -243,7 +250,7 @@ final class Progress implements Backlog {
         }
         if (host.peers().boot(node) != boot) {
             boot = host.peers().boot(node);
-            incarnation = null;
+            setIncarnation(null);
             matched = 0;
             rewoundTo = -1;
             sent = log.lastIndex();
@@ -306,5 +313,9 @@ final class Progress implements Backlog {
                 && log.configuration().seats(node, incarnation.incarnationId())
                 && isNear() && host.peers().healthy(node)
                 && (DiskSpace.hasRoom(replica, node) || DiskSpace.isExhausted(replica));
+    }
+
+    long peek() {
+        return sent + ReadAhead.field(incarnation);
     }
 }

@@ -77,6 +77,16 @@ final class Quorum {
         return isMajority(seatsOfVotes(sure)) ? sure : valid;
     }
 
+    /**
+     * How many recovered members meet the rule whichever they are, or 0 if it matters which: some member has no vote, or no
+     * seat.
+     */
+    int anyOf() {
+        boolean alike = !configuration.joint() && configuration.members().size() == Integer.bitCount(voters)
+                && configuration.members().stream().allMatch(member -> member.incarnationId() != 0);
+        return alike ? Shards.majority(Integer.bitCount(voters)) : 0;
+    }
+
     /** The rule itself, for sets of seats. */
     boolean isMet(int sure, int present, int blank) {
         return isMajority(sure) || (isEveryone(present) && isMajority(~blank));
@@ -119,4 +129,5 @@ final class Quorum {
         }
         return seats;
     }
+
 }

@@ -2,6 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
@@ -63,6 +64,8 @@ public final class RaftLog {
     private long syncedIndex;
     private long lastIndex;
     private long lastTerm;
+    /** That of {@link #activeConfiguration}, which would be one more cache miss for each ack. */
+    private long configurationIndex;
     private ActiveConfiguration activeConfiguration;
     private ActiveConfiguration committedActive;
     private @Nullable SignedHead tip;
@@ -96,7 +99,7 @@ public final class RaftLog {
                 .forEach(entry -> activeConfigurations.add(ActiveConfiguration.of(entry, (ControlEntry) entry.body())));
         lastIndex = last.index();
         lastTerm = last.term();
-        activeConfiguration = activeConfigurations.getLast();
+        useNewestConfiguration();
         committedActive = activeConfigurations.getFirst();
         retireActiveConfigurations();
         syncedIndex = lastIndex;
@@ -124,7 +127,7 @@ public final class RaftLog {
     }
 
     long syncedTerm() {
-        return recent.term(syncedIndex);
+        return syncedIndex == lastIndex ? lastTerm : recent.term(syncedIndex);
     }
 
     long syncedIndex() {
@@ -173,12 +176,22 @@ public final class RaftLog {
         return activeConfiguration;
     }
 
+    /** Where the newest configuration comes into force. */
+    long configurationIndex() {
+        return configurationIndex;
+    }
+
+    private void useNewestConfiguration() {
+        activeConfiguration = activeConfigurations.getLast();
+        configurationIndex = activeConfiguration.index;
+    }
+
     ActiveConfiguration committedActive() {
         return committedActive;
     }
 
     boolean configurationIsCommitted() {
-        return activeConfiguration.index <= committedIndex;
+        return configurationIndex <= committedIndex;
     }
 
     /** The reign in force after the entry at {@code index}, which is not below the commit. */
@@ -207,11 +220,6 @@ public final class RaftLog {
         return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
     }
 
-    /** Whether the entry at this index has this hash. An entry that is not recent is taken not to. */
-    boolean holdsRecent(long index, Hash hash) {
-        return recent.covers(index) && recent.holds(index, hash);
-    }
-
     /** Whether the log may be cut after this index, which is at most the last. */
     boolean canCutAfter(long index) {
         return index == committedIndex || (index > committedIndex && recent.endsRun(index));
@@ -229,8 +237,8 @@ public final class RaftLog {
             recent.add(entry.position(), entry.index() == end.index(), oldestNeeded());
         }
         if (end.body() instanceof ControlEntry controlEntry) {
-            activeConfiguration = ActiveConfiguration.of(end, controlEntry);
-            activeConfigurations.add(activeConfiguration);
+            activeConfigurations.add(ActiveConfiguration.of(end, controlEntry));
+            useNewestConfiguration();
         }
         lastIndex = end.index();
         lastTerm = end.term();
@@ -304,10 +312,10 @@ public final class RaftLog {
     void startFrom(Base base) {
         cuts++;
         recent = new RecentPositions(base.end());
-        activeConfiguration = ActiveConfiguration.of(base.control(), (ControlEntry) base.control().body());
-        committedActive = activeConfiguration;
+        committedActive = ActiveConfiguration.of(base.control(), (ControlEntry) base.control().body());
         activeConfigurations.clear();
-        activeConfigurations.add(activeConfiguration);
+        activeConfigurations.add(committedActive);
+        useNewestConfiguration();
         lastIndex = base.end().index();
         lastTerm = base.end().term();
         committedIndex = lastIndex;
@@ -319,7 +327,7 @@ public final class RaftLog {
         cuts++;
         recent.cutAfter(index);
         activeConfigurations.removeIf(dropped -> dropped.index > index);
-        activeConfiguration = activeConfigurations.getLast();
+        useNewestConfiguration();
         lastIndex = index;
         lastTerm = last().term();
         syncedIndex = Math.min(syncedIndex, index);
@@ -328,14 +336,17 @@ public final class RaftLog {
     /** Commits every whole sealed batch through {@code index}, and returns whether that is news. */
     boolean commit(long index) {
         long end = index;
-        while (end > committedIndex && !recent.endsRun(end)) {
+        while (end > committedIndex && end != lastIndex && !recent.endsRun(end)) {
             end--;
         }
         if (end <= committedIndex) {
             return false;
         }
+        boolean changing = !configurationIsCommitted();
         committedIndex = end;
-        retireActiveConfigurations();
+        if (changing) {
+            retireActiveConfigurations();
+        }
         return true;
     }
 
@@ -357,5 +368,17 @@ public final class RaftLog {
                 setTip(tip());
             }
         }
+    }
+
+    long peekToAppend(int depth) {
+        return switch (depth) {
+            case 0 -> peekToCommit(0);
+            case 1 -> recent.peek(0) + activeConfiguration.leaderKeyFloor + tipDigests[tipDigests.length - 1];
+            default -> recent.peek(1);
+        };
+    }
+
+    long peekToCommit(int depth) {
+        return depth == 0 ? committedIndex + ReadAhead.field(tipDigests) : recent.peek(0);
     }
 }

@@ -138,4 +138,8 @@ final class RecentPositions {
     private int at(long index) {
         return ((int) index & (slots - 1)) * WORDS;
     }
+
+    long peek(int depth) {
+        return depth == 0 ? last + slots : ring[at(last)] + ring[at(last + 1) + WORDS - 1];
+    }
 }

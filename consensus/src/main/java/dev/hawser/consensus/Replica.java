@@ -6,12 +6,10 @@ import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Position;
-import dev.hawser.protocol.log.Block;
-import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
@@ -36,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * {@link IncarnationState} and the roles do the rest.
  */
 public final class Replica {
+    /** Of the deepest peek at it. */
+    static final int DEPTHS = 4;
+
     final int shard;
     final Host host;
     final Observer observer;
@@ -47,6 +48,10 @@ public final class Replica {
     private Role role;
     private AckTracker ackTracker;
     private int leader;
+    /** This incarnation's id if it is recovered and the newest configuration seats it, and otherwise 0. */
+    private long seatedId;
+    /** {@link Quorum#anyOf}, in the newest configuration. */
+    private int anyOf;
     /** Of the newest configuration. */
     private MemberSet members;
     /** Made when needed, so that most commits have nothing to look at here. */
@@ -60,6 +65,8 @@ public final class Replica {
     /** Whether some of the tail is charged to the node's {@link TailBudget}. */
     private boolean charged;
     private boolean closed;
+    /** Asking {@link #role} would be a cache miss. */
+    private boolean leads;
 
     /** {@code incarnationId} names this incarnation, and must never have been used for this shard on this node. */
     public Replica(int shard, Host host, Observer observer, SavedReplica saved, long incarnationId) {
@@ -73,6 +80,7 @@ public final class Replica {
         leader = hardState.leader();
         ackTracker = new AckTracker(log, host.peers());
         members = host.blocks().setOf(log.configuration());
+        anyOf = quorum().anyOf();
         role = new Follower(this, null);
     }
 
@@ -95,8 +103,10 @@ public final class Replica {
         host.save(shard, changed);
     }
 
+    /** For {@link Roles}, as is {@link #adopt}. */
     void become(Role next) {
         role = next;
+        leads = next instanceof Leader;
         observer.changed();
     }
 
@@ -113,11 +123,24 @@ public final class Replica {
         ackOnceStored();
         if (replaces || batch.first().body() instanceof ControlEntry) {
             ackTracker = replaces ? new AckTracker(log, host.peers()) : ackTracker.reseated();
-            members = host.blocks().setOf(log.configuration());
+            configurationChanged();
             incarnationState.configurationChanged(before.configuration());
         }
         ackTracker.catchUp();
         deriveCommit();
+    }
+
+    private void configurationChanged() {
+        members = host.blocks().setOf(log.configuration());
+        anyOf = quorum().anyOf();
+        noteSeat();
+    }
+
+    private void noteSeat() {
+        Incarnation incarnation = incarnation();
+        boolean seated = incarnation.recoveryStatus() == RecoveryStatus.RECOVERED
+                && Quorum.holdsSeat(ackTracker.seatedIncarnationId(host.self()), incarnation.incarnationId());
+        seatedId = seated ? incarnation.incarnationId() : 0;
     }
 
     /** Adds a checked run to the log's end. */
@@ -129,10 +152,8 @@ public final class Replica {
         deriveCommit();
     }
 
-    /** Adds a checked entry of a block. The block's holder sees to its sync and its ack. */
-    void append(Block block, int entry, BlockSeal seal) {
-        log.append(block, entry, seal);
-        host.append(block, entry, seal);
+    /** Entries of a block have been added to the log, and stored. The block's holder sees to their sync and their ack. */
+    void storedFromBlock() {
         if (ackTracker.catchUp()) {
             deriveCommit();
         }
@@ -140,31 +161,42 @@ public final class Replica {
 
     /** Whether a block's ack may speak for an entry: this replica could send the ack that it stands for, now. */
     boolean mayAckInBlock(long entryTerm, long index, int cutsThen) {
-        Incarnation incarnation = incarnation();
-        return !closed && term == entryTerm && log.cuts() == cutsThen && log.syncedIndex() >= index
-                && incarnation.recoveryStatus() == RecoveryStatus.RECOVERED && log.activeConfiguration().index() < index
-                && Quorum.holdsSeat(ackTracker.seatedIncarnationId(host.self()), incarnation.incarnationId());
+        return stillHolds(entryTerm, cutsThen) && log.syncedIndex() >= index && seatedId != 0
+                && log.configurationIndex() < index;
     }
 
-    /** Counts the ack that a block's ack stands for. The entry's hash is at {@code hashAt} in {@code hashes}. */
-    void onBlockAck(Peer from, long entryTerm, long index, long[] hashes, int hashAt) {
-        boolean news = index > log.committedIndex();
-        if (closed || term != entryTerm || !(news || leads()) || distrusts(from.node(), from.keyRank())) {
-            return;
+    /** Whether an ack of an entry that was taken from a block still names an entry of this log, and of this term. */
+    boolean stillHolds(long entryTerm, int cutsThen) {
+        return !closed && term == entryTerm && log.cuts() == cutsThen;
+    }
+
+    /** Commits an entry that it still holds, if so many of the other members are enough whichever they are. */
+    void commitIfAckedBy(int others, long index) {
+        int own = seatedId != 0 && log.syncedIndex() >= index ? 1 : 0;
+        if (anyOf != 0 && others + own >= anyOf && log.configurationIndex() < index) {
+            commit(index);
         }
-        Hash hash = Hash.at(hashes, hashAt);
-        // A leader's log is never cut, so it holds what it has committed in its term, recent or not.
-        long incarnationId = !news || log.holdsRecent(index, hash) ? incarnationIdAt(index, from.node()) : 0;
+    }
+
+    /** Counts the ack that a block's ack stands for, of an entry that it still holds. */
+    void onBlockAck(int from, long index) {
+        boolean news = index > log.committedIndex();
+        long incarnationId = news || leads() ? incarnationIdAt(index, from) : 0;
         if (incarnationId == 0) {
             return;
         }
         if (role instanceof Leader leading) {
-            leading.onRecoveredAck(from.node(), index, incarnationId);
+            leading.onRecoveredAck(from, index, incarnationId);
         }
         if (news) {
-            ackTracker.matchedRecovered(from.node(), index, incarnationId);
-            deriveCommit();
+            countAck(from, index, new Incarnation(incarnationId, RecoveryStatus.RECOVERED));
         }
+    }
+
+    /** Every ack of this term ends here, once it is known to name an entry that this replica holds. */
+    void countAck(int node, long index, Incarnation incarnation) {
+        ackTracker.matched(node, index, incarnation);
+        deriveCommit();
     }
 
     /**
@@ -172,7 +204,7 @@ public final class Replica {
      * forgotten.
      */
     private long incarnationIdAt(long index, int node) {
-        if (log.activeConfiguration().index() < index) {
+        if (log.configurationIndex() < index) {
             return ackTracker.seatedIncarnationId(node);
         }
         Configuration.Member member = log.committedActive().index() < index
@@ -216,11 +248,11 @@ public final class Replica {
      */
     public void loseEntriesAfter(long index, @Nullable SignedHead tip) {
         if (index < log.last().index() && log.canCutAfter(index)) {
-            become(new Follower(this, null));
+            Roles.withdrew(this);
             log.loseAfter(index, tip);
             refundAfter(index);
             ackTracker = new AckTracker(log, host.peers());
-            members = host.blocks().setOf(log.configuration());
+            configurationChanged();
             save(hardState.withBlank(true));
             incarnationState.startOver();
         }
@@ -239,8 +271,8 @@ public final class Replica {
         spilled = null;
         refundAfter(log.lastIndex());
         ackTracker = new AckTracker(log, host.peers());
-        members = host.blocks().setOf(log.configuration());
-        become(new Follower(this, null));
+        configurationChanged();
+        Roles.withdrew(this);
         incarnationState.configurationChanged(before);
         observer.committed(log.committedIndex());
         reviewWaiting();
@@ -270,9 +302,9 @@ public final class Replica {
     }
 
     private void countOwnAck() {
-        if (log.syncedTerm() == term) {
-            ackTracker.matched(host.self(), log.syncedIndex(), incarnation());
-            deriveCommit();
+        if (log.syncedIndex() > log.committedIndex() && log.syncedTerm() == term) {
+            countAck(host.self(), log.syncedIndex(),
+                    seatedId == 0 ? incarnation() : new Incarnation(seatedId, RecoveryStatus.RECOVERED));
         }
     }
 
@@ -285,8 +317,8 @@ public final class Replica {
             refundAfter(log.lastIndex());
             observer.committed(log.committedIndex());
             reviewWaiting();
-            if (role instanceof Leader leading) {
-                leading.onCommit();
+            if (leads) {
+                ((Leader) role).onCommit();
             }
         }
     }
@@ -299,7 +331,9 @@ public final class Replica {
     }
 
     private void reviewWaiting() {
-        incarnationState.review();
+        if (seatedId == 0) {
+            incarnationState.review();
+        }
         if (reads != null) {
             reads.review();
         }
@@ -316,6 +350,7 @@ public final class Replica {
     }
 
     void incarnationChanged() {
+        noteSeat();
         ackSoon();
         countOwnAck();
         observer.changed();
@@ -399,12 +434,39 @@ public final class Replica {
     public void close() {
         closed = true;
         refundAfter(0);
-        role = new Follower(this, null);
+        Roles.withdrew(this);
         checkpoints().abandon();
     }
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** For {@link ReadAhead}: what adding an entry reads. */
+    long peekToAppend(int depth) {
+        return depth == 0 ? peek() : log.peekToAppend(depth - 1) + role.peek(depth - 1) + ackTracker.peek(0);
+    }
+
+    /** The same for counting an ack. */
+    long peekToCount(int depth) {
+        if (depth == 0) {
+            return peek();
+        }
+        return log.peekToCommit(depth - 1) + (leads() ? ackTracker.peek(depth - 1) + role.peek(depth - 1) : 0);
+    }
+
+    /** The same for noting a sync. */
+    long peekToSync(int depth) {
+        return depth == 0 ? peek() : log.peekToCommit(0);
+    }
+
+    /** The same for {@link #propose}. */
+    public long peekToPropose(int depth) {
+        return depth == 0 ? peek() : role instanceof Leader leading ? leading.peekToPropose(depth - 1) : 0;
+    }
+
+    private long peek() {
+        return term + ReadAhead.field(distrusted);
     }
 
     /** Whether {@link #propose} may be called: this replica leads, and has committed all that came before its term. */
@@ -464,7 +526,7 @@ public final class Replica {
     }
 
     public boolean leads() {
-        return role instanceof Leader;
+        return leads;
     }
 
     /** Whether {@link #leader()} seems to be at work. */

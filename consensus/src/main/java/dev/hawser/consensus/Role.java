@@ -1,5 +1,7 @@
 package dev.hawser.consensus;
 
+import dev.hawser.protocol.ReadAhead;
+
 /** What a replica does in its current term. A new term or role is a new object, so no field outlives its meaning. */
 sealed interface Role permits Follower, Leader {
     /** Runs the timers, and returns whether they need to run again soon. */
@@ -7,4 +9,7 @@ sealed interface Role permits Follower, Leader {
 
     /** Whether this replica believes that the shard has a working leader, and so refuses pre-votes. */
     boolean isLed();
+
+    /** For {@link ReadAhead}: what each entry reads of the role. */
+    long peek(int depth);
 }

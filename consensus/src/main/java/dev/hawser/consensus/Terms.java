@@ -35,8 +35,7 @@ final class Terms {
                 ? null
                 : AppendRules.checkElectors(replica.log.committedConfiguration(), proof);
         if (rejection == null) {
-            replica.adopt(proof, ballot.term() == term ? replica.hardState().votedFor() : 0);
-            replica.become(new Follower(replica, null));
+            Roles.learnedOfTerm(replica, proof);
         }
         return rejection;
     }

@@ -4,6 +4,7 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grant;
+import dev.hawser.directory.accounts.NarrowTenants;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
@@ -19,6 +20,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
@@ -179,6 +181,7 @@ public final class Directory implements Membership {
         return eras().opens(shard, position);
     }
 
+    @Override
     public int shardCount() {
         return genesis.shardCount();
     }
@@ -392,8 +395,24 @@ public final class Directory implements Membership {
         if (shard == Shards.DIRECTORY || tenantId.equals(Id128.ZERO)) {
             return shard == Shards.DIRECTORY && tenantId.equals(Id128.ZERO);
         }
+        NarrowTenants narrow = stateMachine.accounts.narrow;
+        if (narrow.contains(shard, tenantId, name)) {
+            return true;
+        }
         Tenant tenant = tenant(name);
-        return tenant == null
-                || (tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard);
+        if (tenant == null) {
+            return true;
+        }
+        boolean belongs = tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard;
+        if (belongs && tenant.shards().width() == 1) {
+            narrow.add(shard, tenantId, name);
+        }
+        return belongs;
+    }
+
+    @Override
+    public void expectTenants(Id128[] ids) {
+        NarrowTenants narrow = stateMachine.accounts.narrow;
+        ReadAhead.of(ids, 1, (id, _) -> narrow.peek(id));
     }
 }

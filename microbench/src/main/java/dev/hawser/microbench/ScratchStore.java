@@ -12,6 +12,7 @@ import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,9 +34,9 @@ final class ScratchStore implements AutoCloseable {
     /** Does what a node's loop does with a block, and returns the ticket of its sync. */
     long appendAndCommit(SealedBlock sealed) {
         Block block = sealed.block();
-        for (int entry = 0; entry < block.size(); entry++) {
-            store.append(block, entry, sealed.seal());
-        }
+        BitSet all = new BitSet();
+        all.set(0, block.size());
+        store.append(block, all, sealed.seal());
         long ticket = store.flush();
         for (int entry = 0; entry < block.size(); entry++) {
             store.commit(block.shard(entry), block.index(entry));

@@ -9,6 +9,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,8 @@ public interface Store extends StoreReads, AutoCloseable {
     /** Adds a run, first dropping the shard's entries from its first index on. Those are never committed ones. */
     void append(SealedBatch batch);
 
-    /** Adds an entry of a block at the end of its shard's log. It is read back as a run of that one entry. */
-    void append(Block block, int entry, BlockSeal seal);
+    /** Adds some entries of a block, each at the end of its shard's log. Each is read back as a run of that one entry. */
+    void append(Block block, BitSet entries, BlockSeal seal);
 
     /**
      * Adds a copied run at the end of its shard's log. If many are uncommitted, it is spilled: only its end stays in
@@ -83,6 +84,9 @@ public interface Store extends StoreReads, AutoCloseable {
     void rebase(StoredBase base);
 
     Trims trims();
+
+    /** A hint that these shards are about to {@link #commit}. */
+    void expectCommits(int[] shards);
 
     /** Forgets a replica. Its space is given back in time, and the shard may later start again from index 1. */
     void drop(int shard);

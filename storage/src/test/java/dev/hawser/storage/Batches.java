@@ -23,6 +23,7 @@ import dev.hawser.protocol.quorum.Electorate;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -98,7 +99,9 @@ final class Batches {
     /** A block, and the batches that its entries must be read back as. */
     record InBlock(Block block, BlockSeal seal, List<SealedBatch> batches) {
         void append(Store store, int entry) {
-            store.append(block, entry, seal);
+            BitSet one = new BitSet();
+            one.set(entry);
+            store.append(block, one, seal);
         }
     }
 

@@ -25,6 +25,7 @@ public final class Accounts {
     public final KeyedTable<String, Tenant> tenants = new KeyedTable<>(Tenant::name);
     public final KeyedTable<Long, Credential> credentials = new KeyedTable<>(Credential::id);
     public final TenantTree tree = new TenantTree();
+    public final NarrowTenants narrow = new NarrowTenants();
     private final int shardCount;
     /** Most tenants have one shard, and share these. */
     private final Map<Integer, ShardRange> singleShards = new HashMap<>();

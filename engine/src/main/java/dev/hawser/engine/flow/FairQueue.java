@@ -3,6 +3,7 @@ package dev.hawser.engine.flow;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,11 @@ public final class FairQueue {
         private @Nullable ArrayDeque<Account> blocked;
         private volatile int blockedCount;
         private long movedAt;
+
+        /** For {@link ReadAhead}. */
+        public long peek() {
+            return proposedBytes;
+        }
     }
 
     record Served(long appends, long bytes) {}

@@ -32,8 +32,8 @@ public final class LeaderDemand {
     }
 
     /** Counts an entry that came with its leader's flush. A catch-up is no sign of load. */
-    public void stored(int bytes) {
-        weight += ENTRY_WEIGHT + bytes;
+    public void stored(int entries, int bytes) {
+        weight += (long) entries * ENTRY_WEIGHT + bytes;
     }
 
     /** Call it several times a second. */

@@ -83,8 +83,8 @@ public final class Budget {
         };
     }
 
-    public void countLiveEntry() {
-        liveEntries++;
+    public void countLiveEntries(int count) {
+        liveEntries += count;
     }
 
     /**

@@ -202,6 +202,7 @@ public final class Flusher {
             syncedAt = loop.now();
             syncs.removeFirst().tasks.forEach(Runnable::run);
         }
+        Objects.requireNonNull(blocks).count();
     }
 
     /** How long the disk has had work and finished none. A disk that is only overloaded keeps this low. */

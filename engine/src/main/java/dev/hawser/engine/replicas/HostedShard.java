@@ -7,6 +7,7 @@ import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SavedReplica;
@@ -33,7 +34,13 @@ public final class HostedShard implements Observer {
 
         /** Whether something waits for a change that has already happened. */
         boolean waitInVain();
+
+        /** For {@link ReadAhead}: what {@link #onCommit} reads. */
+        long peekToCommit(int depth);
     }
+
+    /** Of the deepest peek. */
+    static final int DEPTHS = 6;
 
     private record CommitWait(long index, Waits.Wait pause) {}
 
@@ -103,6 +110,10 @@ public final class HostedShard implements Observer {
         if (leading || commitWaits != null) {
             loop.later(afterCommit);
         }
+    }
+
+    long peekToCommit(int depth) {
+        return depth == 0 ? firstCommit + ReadAhead.field(commitWaits) : listener.peekToCommit(depth - 1);
     }
 
     private void afterCommit() {

@@ -19,6 +19,7 @@ import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Linger;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
@@ -32,6 +33,7 @@ import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.storage.Store;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -51,6 +53,7 @@ public final class ReplicaHost implements Host, Peers {
 
     final Histories histories;
     private final Loop loop;
+    private final ShardTable hosted;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
     private final CatchUp catchUp;
@@ -69,6 +72,7 @@ public final class ReplicaHost implements Host, Peers {
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
         this.loop = loop;
         histories = new Histories(loop);
+        this.hosted = hosted;
         this.flusher = flusher;
         this.failureDetector = failureDetector;
         this.catchUp = catchUp;
@@ -182,15 +186,31 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void append(Block block, int entry, BlockSeal seal) {
-        loop.counters.add(Counters.Kind.ENTRIES_STORED, 1);
-        loop.counters.add(Counters.Kind.BYTES_STORED, block.end(entry) - block.start(entry));
-        loop.budget.countLiveEntry();
-        leaderDemand.stored(block.end(entry) - block.start(entry));
-        if (entry == 0 && seal.onRoot().node() != self()) {
+    public void append(Block block, BitSet entries, BlockSeal seal) {
+        int count = entries.cardinality();
+        int bytes = 0;
+        for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+            bytes += block.end(entry) - block.start(entry);
+        }
+        loop.counters.add(Counters.Kind.ENTRIES_STORED, count);
+        loop.counters.add(Counters.Kind.BYTES_STORED, bytes);
+        loop.budget.countLiveEntries(count);
+        leaderDemand.stored(count, bytes);
+        if (entries.get(0) && seal.onRoot().node() != self()) {
             linger.tookBlock();
         }
-        loop.store.append(block, entry, seal);
+        loop.store.append(block, entries, seal);
+    }
+
+    @Override
+    public void expectCommits(int[] shards) {
+        @Nullable
+        HostedShard[] due = new HostedShard[shards.length];
+        for (int i = 0; i < due.length; i++) {
+            due[i] = hosted.get(shards[i]);
+        }
+        ReadAhead.of(due, due[0] != null && due[0].replica.leads() ? HostedShard.DEPTHS : 1, HostedShard::peekToCommit);
+        loop.store.expectCommits(shards);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.hawser.engine.loop.Waits;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
@@ -384,5 +385,24 @@ public final class Appends implements HostedShard.Listener {
                 ? ""
                 : new Token(shard.id, position).encode(loop.cluster(), append.unsequenced.tenantId());
         return new Reply.Appended(version, token, added);
+    }
+
+    @Override
+    public long peekToCommit(int depth) {
+        if (depth < 2) {
+            return depth == 0 ? proposedBytes : proposed.size() + lane.peek();
+        }
+        PendingAppend first = proposed.peekFirst();
+        return first == null ? 0 : first.peek(depth - 2);
+    }
+
+    /** For {@link ReadAhead}: what {@link #submit} reads. */
+    long peekToSubmit(int depth) {
+        if (depth == 0) {
+            return proposedBytes + ReadAhead.field(written);
+        }
+        return depth == 1
+                ? lane.peek() + proposed.size() + shard.firstCommit + (written == null ? 0 : written.term())
+                : shard.replica.peekToPropose(depth - 2) + (written == null ? 0 : written.peek()) + proposed.size();
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -79,5 +80,15 @@ public final class PendingAppend extends Pending {
     @Override
     Payer payer() {
         return tenant != null ? tenant : Payer.OPERATORS;
+    }
+
+    /** For {@link ReadAhead}. */
+    long peek(int depth) {
+        if (depth == 0) {
+            return bytes + ReadAhead.field(position);
+        }
+        return unsequenced.peek(depth - 1) + (position == null ? 0 : position.index())
+                + (lookup == null ? 0 : lookup.version())
+                + (tenant == null ? 0 : depth == 1 ? ReadAhead.field(tenant.name()) : tenant.name().hashCode());
     }
 }

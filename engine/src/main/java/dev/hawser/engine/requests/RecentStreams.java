@@ -31,4 +31,8 @@ final class RecentStreams {
     private static int slot(Id128 streamKey) {
         return (int) streamKey.low() & (SLOTS - 1);
     }
+
+    long peek() {
+        return newestIndex.length;
+    }
 }

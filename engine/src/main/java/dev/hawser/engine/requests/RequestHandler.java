@@ -40,6 +40,7 @@ public final class RequestHandler {
     private final DirectoryFreshness freshness;
     private final Reads reads;
     private final Admission admission;
+    private final Arrivals arrivals;
     private final AtomicInteger doubts = new AtomicInteger();
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
@@ -50,6 +51,7 @@ public final class RequestHandler {
         directory = loop.directory;
         this.freshness = freshness;
         reads = new Reads(shards);
+        arrivals = new Arrivals(loop);
         admission = new Admission(shards.fairQueue, loop.now());
     }
 
@@ -247,7 +249,7 @@ public final class RequestHandler {
             pending.answer(loop.requestFailed(unexpected));
             return null;
         }
-        loop.post(() -> Appends.of(shard).submit(pending));
+        arrivals.add(shard, pending);
         return null;
     }
 

@@ -1,12 +1,12 @@
 package dev.hawser.peer.gate;
 
-import dev.hawser.api.Limits;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
@@ -42,7 +42,8 @@ public final class Gate {
     /** Which shards this node and one peer both host. Those found are remembered for one version of the directory. */
     private final class Shared implements IntPredicate {
         final long version = membership.version();
-        private final boolean[] found = new boolean[REMEMBERED_SHARDS];
+        /** By ordinal. A race can only lose a bit, which is then found again. */
+        private final long[] found = new long[Shards.ordinal(membership.shardCount()) / Long.SIZE + 1];
         private final int peer;
 
         Shared(int peer) {
@@ -51,16 +52,16 @@ public final class Gate {
 
         @Nullable
         Rejection check(int shard) {
-            int ordinal = Shards.ordinal(shard);
-            if (ordinal < found.length && found[ordinal]) {
+            int word = Shards.ordinal(shard) >>> 6;
+            long bit = 1L << Shards.ordinal(shard);
+            if (word < found.length && (found[word] & bit) != 0) {
                 return null;
             } else if (!membership.hosts(shard, self)) {
                 return Rejection.MISROUTED;
             } else if (!membership.hosts(shard, peer)) {
                 return Rejection.NOT_MEMBER;
-            } else if (ordinal < found.length) {
-                found[ordinal] = true;
             }
+            found[word] |= bit;
             return null;
         }
 
@@ -69,8 +70,6 @@ public final class Gate {
             return check(shard) == null;
         }
     }
-
-    private static final int REMEMBERED_SHARDS = 4097;
 
     private final Map<Integer, Shared> sharedByPeer = new ConcurrentHashMap<>();
     private final int self;
@@ -166,7 +165,7 @@ public final class Gate {
                         ? Rejection.WRONG_SHARD
                         : proofs.check(checkpointMessage.checkpoint());
             case Message.ForArchive forArchive -> checkForArchive(from, forArchive);
-            case Message.RepairResponse repairResponse -> checkBatch(repairResponse.shard(), repairResponse.batch());
+            case Message.RepairResponse repairResponse -> checkBatch(repairResponse.shard(), repairResponse.batch(), 0);
             case Message.Vouched vouched -> vouched.vouch().node() != from
                     ? Rejection.BAD_SIGNATURE
                     : proofs.check(vouched.vouch());
@@ -207,7 +206,7 @@ public final class Gate {
         } else if (!body.position().equals(offer.control().end())) {
             return Rejection.UNPROVEN_POSITION;
         }
-        Rejection rejection = checkBatch(offer.shard(), offer.control());
+        Rejection rejection = checkBatch(offer.shard(), offer.control(), 0);
         return rejection != null ? rejection : proofs.check(offer.checkpoint());
     }
 
@@ -231,9 +230,16 @@ public final class Gate {
     private Verified screen(Peer from, Message.Entries entries, boolean costSignature, Shared shared) {
         Block block = entries.block();
         BitSet skipped = entries.skipped();
+        Claim[] claims = new Claim[block.size()];
+        Id128[] tenants = new Id128[block.size()];
+        for (int entry = 0; entry < block.size(); entry++) {
+            claims[entry] = Claim.of(block, entry);
+            tenants[entry] = claims[entry].tenantId();
+        }
+        membership.expectTenants(tenants);
         int first = skipped.nextClearBit(0);
         for (int entry = first; entry < block.size(); entry++) {
-            Rejection rejection = skipped.get(entry) ? null : checkEntry(block, entry, shared);
+            Rejection rejection = skipped.get(entry) ? null : checkEntry(claims[entry], shared);
             if (rejection != null) {
                 refuse(from, rejection, costSignature && entry == first);
                 skipped.set(entry);
@@ -242,20 +248,9 @@ public final class Gate {
         return new Verified(from, entries, costSignature && !skipped.get(first), shared);
     }
 
-    private @Nullable Rejection checkEntry(Block block, int entry, Shared shared) {
-        Rejection outsider = shared.check(block.shard(entry));
-        if (outsider != null) {
-            return outsider;
-        }
-        if (!leavesRoom(block, entry)) {
-            return Rejection.MALFORMED;
-        }
-        return belongs(block, entry) ? null : Rejection.WRONG_SHARD;
-    }
-
-    private boolean belongs(Block block, int entry) {
-        WireReader names = block.names(entry);
-        return membership.belongs(block.shard(entry), block.tenantId(entry), names.string(), names.string());
+    private @Nullable Rejection checkEntry(Claim claim, Shared shared) {
+        Rejection outsider = shared.check(claim.shard());
+        return outsider != null ? outsider : claim.check(membership, claim.term());
     }
 
     /** As {@link #checkAppend}. That the entries form one chain of one term is in a run's encoding. */
@@ -270,10 +265,9 @@ public final class Gate {
             return Rejection.MALFORMED;
         }
         for (int entry = 0; entry < run.size(); entry++) {
-            if (!leavesRoom(run.entries(), entry)) {
-                return Rejection.MALFORMED;
-            } else if (end.term() == copy.term() && !belongs(run.entries(), entry)) {
-                return Rejection.WRONG_SHARD;
+            Rejection rejection = Claim.of(run.entries(), entry).check(membership, copy.term());
+            if (rejection != null) {
+                return rejection;
             }
         }
         return proofs.check(run.seal(), end.hash());
@@ -292,25 +286,12 @@ public final class Gate {
         };
     }
 
-    private static boolean leavesRoom(Block block, int entry) {
-        return leavesRoom(block.firstVersion(entry) + block.events(entry) - 1, block.index(entry));
-    }
-
-    /** Later leaders count on from a version, so it must leave them room for as long as the log can grow. */
-    private static boolean leavesRoom(long lastVersion, long index) {
-        return (lastVersion - 1) / Limits.APPEND_EVENTS < index;
-    }
-
     private @Nullable Rejection checkAppend(Message.Append append) {
         Position before = null;
         for (SealedBatch batch : append.batches()) {
-            Rejection rejection = checkBatch(append.shard(), batch);
+            Rejection rejection = checkBatch(append.shard(), batch, append.term());
             if (rejection != null) {
                 return rejection;
-            }
-            // An earlier term's entry may have committed before its tenant was known, so it has to be let through.
-            if (batch.first().term() == append.term() && !belongs(append.shard(), batch)) {
-                return Rejection.WRONG_SHARD;
             }
             if (batch.last().term() > append.term()) {
                 return Rejection.UNPROVEN_TERM;
@@ -323,16 +304,7 @@ public final class Gate {
         return before == null ? Rejection.MALFORMED : null;
     }
 
-    private boolean belongs(int shard, SealedBatch batch) {
-        for (Entry entry : batch.entries()) {
-            if (entry.body() instanceof EventBatch eventBatch && !membership.belongs(shard, eventBatch.unsequenced())) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private @Nullable Rejection checkBatch(int shard, SealedBatch batch) {
+    private @Nullable Rejection checkBatch(int shard, SealedBatch batch, long ledTerm) {
         if (batch.weight() > SealedBatch.MAX_WEIGHT) {
             return Rejection.MALFORMED;
         }
@@ -340,9 +312,6 @@ public final class Gate {
         for (Entry entry : batch.entries()) {
             if (entry.shard() != shard) {
                 return Rejection.WRONG_SHARD;
-            }
-            if (entry.body() instanceof EventBatch eventBatch && !leavesRoom(eventBatch.lastVersion(), entry.index())) {
-                return Rejection.MALFORMED;
             }
             if (before != null && !(entry.follows(before) && entry.term() == before.term())) {
                 return Rejection.BROKEN_CHAIN;
@@ -356,9 +325,16 @@ public final class Gate {
         if (unsealed != null) {
             return unsealed;
         }
-        return batch.first().body() instanceof ControlEntry controlEntry
-                ? checkControl(shard, batch.first().term(), controlEntry)
-                : null;
+        for (Entry entry : batch.entries()) {
+            Rejection rejection = switch (entry.body()) {
+                case ControlEntry control -> checkControl(shard, entry.term(), control);
+                case EventBatch events -> Claim.of(entry, events).check(membership, ledTerm);
+            };
+            if (rejection != null) {
+                return rejection;
+            }
+        }
+        return null;
     }
 
     private @Nullable Rejection checkControl(int shard, long term, ControlEntry controlEntry) {

@@ -3,6 +3,7 @@ package dev.hawser.protocol.crypto;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 value. */
 public record Hash(long a, long b, long c, long d) {
@@ -35,6 +36,17 @@ public record Hash(long a, long b, long c, long d) {
 
     public byte[] toBytes() {
         return write(new WireWriter(BYTES)).array();
+    }
+
+    /** Written out, since the generated one goes through method handles that a small node does not inline. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Hash hash && a == hash.a && b == hash.b && c == hash.c && d == hash.d;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * (31 * Long.hashCode(a) + Long.hashCode(b)) + Long.hashCode(c)) + Long.hashCode(d);
     }
 
     @Override

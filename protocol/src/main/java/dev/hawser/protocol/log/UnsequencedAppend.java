@@ -1,6 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.api.Event;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
@@ -178,5 +179,12 @@ public final class UnsequencedAppend {
 
     public int weight() {
         return weight;
+    }
+
+    /** For {@link ReadAhead}: what a leader reads of it, but for the payload. */
+    public long peek(int depth) {
+        return depth == 0
+                ? weight + ReadAhead.field(eventKeys)
+                : streamKey.low() + eventKeys.size() + eventDigests.size() + tenantId.low() + encoded.length;
     }
 }

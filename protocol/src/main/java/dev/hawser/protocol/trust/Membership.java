@@ -59,6 +59,11 @@ public interface Membership {
     /** False if the tenant is known and has another id, or keeps that stream on another shard. */
     boolean belongs(int shard, Id128 tenantId, String tenant, String stream);
 
+    int shardCount();
+
+    /** A hint that {@link #belongs} is about to be asked of these tenants. */
+    void expectTenants(Id128[] ids);
+
     default boolean belongs(int shard, UnsequencedAppend unsequenced) {
         return belongs(shard, unsequenced.tenantId(), unsequenced.tenant(), unsequenced.stream());
     }

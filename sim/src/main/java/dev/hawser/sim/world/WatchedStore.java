@@ -18,6 +18,7 @@ import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,10 +98,17 @@ public final class WatchedStore implements Store {
     }
 
     @Override
-    public void append(Block block, int entry, BlockSeal seal) {
-        record(world.network.blocks.batch(block, entry, seal.onRoot()));
-        world.tell(watcher -> watcher.took(boot, block, entry));
-        store.append(block, entry, seal);
+    public void append(Block block, BitSet entries, BlockSeal seal) {
+        entries.stream().forEach(entry -> {
+            record(world.network.blocks.batch(block, entry, seal.onRoot()));
+            world.tell(watcher -> watcher.took(boot, block, entry));
+        });
+        store.append(block, entries, seal);
+    }
+
+    @Override
+    public void expectCommits(int[] shards) {
+        store.expectCommits(shards);
     }
 
     @Override

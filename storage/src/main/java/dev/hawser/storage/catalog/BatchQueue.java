@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchQueue {
     private static final int FEW = 4;
 
+    /** Nearly always the only one, so it is here and not a cache miss away. The ring holds those after it. */
+    private StoredReplica.@Nullable Pending front;
     private StoredReplica.@Nullable Pending[] ring = new StoredReplica.Pending[FEW];
     private int head;
     private int size;
@@ -33,7 +35,15 @@ final class BatchQueue {
     }
 
     private StoredReplica.Pending get(int at) {
-        return Objects.requireNonNull(ring[slot(at)]);
+        return Objects.requireNonNull(at == 0 ? front : ring[slot(at)]);
+    }
+
+    private void set(int at, StoredReplica.@Nullable Pending pending) {
+        if (at == 0) {
+            front = pending;
+        } else {
+            ring[slot(at)] = pending;
+        }
     }
 
     private int slot(int at) {
@@ -41,19 +51,25 @@ final class BatchQueue {
     }
 
     void add(StoredReplica.Pending pending) {
-        if (size == ring.length) {
+        if (size >= FEW && size == ring.length) {
             ring = toList().toArray(new StoredReplica.Pending[2 * size]);
+            ring[0] = null;
             head = 0;
         }
-        ring[slot(size++)] = pending;
+        set(size++, pending);
         memory.held(pending.batch());
     }
 
     void removeFirst() {
         memory.released(first().batch());
-        ring[head] = null;
+        if (--size == 0) {
+            front = null;
+            return;
+        }
+        front = get(1);
+        set(1, null);
         head = slot(1);
-        if (--size == 0 && ring.length > FEW * FEW) {
+        if (size == 1 && ring.length > FEW * FEW) {
             ring = new StoredReplica.Pending[FEW];
             head = 0;
         }
@@ -61,7 +77,7 @@ final class BatchQueue {
 
     StoredReplica.Pending removeLast() {
         StoredReplica.Pending last = last();
-        ring[slot(--size)] = null;
+        set(--size, null);
         memory.released(last.batch());
         return last;
     }
@@ -88,7 +104,7 @@ final class BatchQueue {
     void restore(BatchSummary whole) {
         int at = find(whole.firstIndex());
         if (at >= 0 && get(at).batch().isSpilled() && get(at).batch().address() == whole.address()) {
-            ring[slot(at)] = new StoredReplica.Pending(whole, get(at).firstSample(), get(at).endSample());
+            set(at, new StoredReplica.Pending(whole, get(at).firstSample(), get(at).endSample()));
             memory.held(whole);
         }
     }

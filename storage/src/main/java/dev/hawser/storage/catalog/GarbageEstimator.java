@@ -50,12 +50,17 @@ public final class GarbageEstimator {
         return new Image(stepBytes, first, Arrays.copyOf(owners, count - first));
     }
 
-    synchronized int count() {
+    /** For the recorder, which alone changes it. */
+    int count() {
         return count;
     }
 
     /** Gives an owner all free samples below an address, and returns the new count. */
-    public synchronized int claim(long end, int owner) {
+    public int claim(long end, int owner) {
+        return count * stepBytes < end ? claimSamples(end, owner) : count;
+    }
+
+    private synchronized int claimSamples(long end, int owner) {
         while (count * stepBytes < end) {
             if (count - first == owners.length) {
                 owners = Arrays.copyOf(owners, 2 * owners.length + 16);

@@ -1,8 +1,8 @@
 package dev.hawser.storage.catalog;
 
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Entry;
@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoredReplica {
     /** An address at which there is never a record. */
     public static final long NOWHERE = 0;
+
+    /** Of {@link #peek}. */
+    public static final int DEPTHS = 4;
 
     /** An uncommitted run, and the samples of the {@link GarbageEstimator} that it claimed. */
     public record Pending(BatchSummary batch, int firstSample, int endSample) {
@@ -75,7 +78,10 @@ public final class StoredReplica {
     /** Numbers and not a position, since the collector charges for each new object that an old one points to. */
     private long committedIndex;
     private long committedTerm;
-    private final long[] committedHash = new long[MerkleTree.WORDS];
+    private long committedHashA;
+    private long committedHashB;
+    private long committedHashC;
+    private long committedHashD;
     private long committedAt;
     private long controlAt;
     private volatile long hardStateAt;
@@ -115,7 +121,11 @@ public final class StoredReplica {
     }
 
     public synchronized Position committed() {
-        return new Position(committedTerm, committedIndex, Hash.at(committedHash, 0));
+        return new Position(committedTerm, committedIndex, committedHash());
+    }
+
+    private Hash committedHash() {
+        return new Hash(committedHashA, committedHashB, committedHashC, committedHashD);
     }
 
     /** For the recorder. */
@@ -126,7 +136,10 @@ public final class StoredReplica {
     private void setCommitted(Position position) {
         committedIndex = position.index();
         committedTerm = position.term();
-        position.hash().copyTo(committedHash, 0);
+        committedHashA = position.hash().a();
+        committedHashB = position.hash().b();
+        committedHashC = position.hash().c();
+        committedHashD = position.hash().d();
     }
 
     public Start start() {
@@ -210,6 +223,9 @@ public final class StoredReplica {
     }
 
     public boolean canTake(long index, long term, Hash previous) {
+        if (index - 1 == committedIndex) {
+            return term >= committedTerm && previous.equals(committedHash());
+        }
         Position before = runEnd(index - 1);
         return before != null && term >= before.term() && previous.equals(before.hash());
     }
@@ -279,5 +295,24 @@ public final class StoredReplica {
 
     public synchronized long lastIndex() {
         return tail.isEmpty() ? committedIndex : tail.last().batch.lastIndex();
+    }
+
+    /** For the recorder's {@link ReadAhead}: down to the first uncommitted run. */
+    public long peek(int depth) {
+        if (depth == 0) {
+            return committedIndex + hardStateAt + ReadAhead.field(hardState);
+        } else if (depth == 1 || tail.isEmpty()) {
+            return tail.isEmpty() ? 0 : 1;
+        }
+        if (depth == 2) {
+            return tail.first().firstSample;
+        }
+        long[] words = tail.first().batch.words();
+        return words[words.length / 2] + words[words.length - 1];
+    }
+
+    /** The same for the places in the index that this run will take. */
+    public long peekAtRows(Index index) {
+        return tail.isEmpty() ? 0 : index.peekToAdd(incarnation, tail.first().batch);
     }
 }

@@ -31,6 +31,7 @@ import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.storage.write.RecordWriter;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,8 +113,13 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void append(Block block, int entry, BlockSeal seal) {
-        recordWriter.append(block, entry, seal);
+    public void append(Block block, BitSet entries, BlockSeal seal) {
+        recordWriter.append(block, entries, seal);
+    }
+
+    @Override
+    public void expectCommits(int[] shards) {
+        recordWriter.expectCommits(shards);
     }
 
     @Override

@@ -42,6 +42,11 @@ public final class Index {
         return view.memtables.getFirst().fits(batch);
     }
 
+    /** Reads the cells that adding a run's first entry will, and returns any number. */
+    public long peekToAdd(int incarnation, BatchSummary batch) {
+        return batch.isSpilled() || batch.isControl() ? 0 : view.memtables.getFirst().peekToAdd(incarnation, batch);
+    }
+
     public void add(int incarnation, BatchSummary batch) {
         view.memtables.getFirst().add(incarnation, batch);
     }

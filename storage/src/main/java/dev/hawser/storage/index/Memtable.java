@@ -64,6 +64,18 @@ public final class Memtable {
         names.add(incarnation, batch.names());
     }
 
+    long peekToAdd(int incarnation, BatchSummary batch) {
+        long[] words = batch.words();
+        long index = batch.firstIndex();
+        long stream = words[BatchSummary.STREAM_AT];
+        long streamEnd = Section.secondWord(words[BatchSummary.STREAM_AT + 1], incarnation);
+        int keyAt = batch.entries() * BatchSummary.ENTRY_WORDS;
+        return slotHash.peek(Section.firstSlotWord(incarnation, index), Section.secondSlotWord(incarnation, index), 0)
+                + versionHash.peek(stream, streamEnd, words[BatchSummary.VERSION_AT])
+                + headHash.peek(stream, streamEnd, 0)
+                + eventHash.peek(words[keyAt], Section.secondWord(words[keyAt + 1], incarnation), 0);
+    }
+
     private void publish(int eventsOfEntry) {
         if (eventsOfEntry > 0) {
             peeked = slotHash.peek(slotCount) + versionHash.peek(eventCount) + eventHash.peek(eventCount)

@@ -26,7 +26,11 @@ final class RowHash {
     /** Reads the cell at which {@link #put} will start, and returns what it holds. */
     int peek(int row) {
         int at = row * rowWords;
-        return cells[(int) hash(rows[at], rows[at + 1], rows[at + 2]) & (cells.length - 1)];
+        return (int) peek(rows[at], rows[at + 1], rows[at + 2]);
+    }
+
+    long peek(long first, long second, long third) {
+        return cells[(int) hash(first, second, third) & (cells.length - 1)];
     }
 
     /** Replaces any row with the same key. */

@@ -1,6 +1,7 @@
 package dev.hawser.storage.write;
 
 import dev.hawser.protocol.Invariant;
+import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Block;
@@ -21,6 +22,7 @@ import dev.hawser.storage.maintenance.Background;
 import dev.hawser.storage.recovery.BatchReader;
 import dev.hawser.storage.recovery.Recovery;
 import dev.hawser.wire.WireWriter;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,19 @@ public final class RecordWriter {
                 place.address() + place.bytes());
     }
 
-    public void append(Block block, int entry, BlockSeal seal) {
+    public void append(Block block, BitSet entries, BlockSeal seal) {
+        @Nullable
+        StoredReplica[] replicas = new StoredReplica[entries.cardinality()];
+        for (int at = 0, entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+            replicas[at++] = catalog.replica(block.shard(entry));
+        }
+        ReadAhead.of(replicas, 2, StoredReplica::peek);
+        for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+            append(block, entry, seal);
+        }
+    }
+
+    private void append(Block block, int entry, BlockSeal seal) {
         StoredReplica replica = replicaToExtend(block.shard(entry));
         Invariant.check(replica.canTake(block.index(entry), block.term(entry), block.previous(entry)),
                 "an entry follows the commit or an uncommitted run");
@@ -127,6 +141,16 @@ public final class RecordWriter {
         replica.hardState = hardState;
         hardState.write(begin());
         replica.savedHardState(append(LogRecord.Kind.PROMISE, replica, hardState.fence()));
+    }
+
+    public void expectCommits(int[] shards) {
+        @Nullable
+        StoredReplica[] replicas = new StoredReplica[shards.length];
+        for (int at = 0; at < shards.length; at++) {
+            replicas[at] = catalog.replica(shards[at]);
+        }
+        ReadAhead.of(replicas, StoredReplica.DEPTHS, StoredReplica::peek);
+        ReadAhead.of(replicas, 1, (replica, _) -> replica.peekAtRows(indexer.index));
     }
 
     public void commit(int shard, long index) {
