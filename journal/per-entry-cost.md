@@ -1,17 +1,17 @@
 # What a full node pays for each entry
 
 The index, taking and acking, the leader, the gate and the log's records cost about nine times what a bare Java path pays. We set out to halve
-each, and to reach 75 µs an append at 100,000 a second. **We missed.** The index fell by a third, which is 2% of the whole, and nothing
-else is in the product. Capacity and the cost at 100,000 a second were not measured again.
+each, and to reach 75 µs an append at 100,000 a second. **We missed.** The index fell by a third. Then [passes over a block](#passes-over-a-block)
+took about 40% off taking and acking, a third off the records and the tenant's check, and next to nothing off the leader and the gate.
 
-## The account
+## The first account
 
 Five nodes, each pinned to one core of an eight-core virtual machine, with 4,096 shards, flat tenants, 2 KB events, no reads and
 files in memory. Different builds ran on different nodes of one cluster, since machines and minutes differ by more than the changes do.
 Figures are async-profiler's shares, scaled to µs of five such nodes for an append. This is one run, at 12,000 a second after 85 s of warm-up.
 It is too short for the index to merge any files, and one node's total differed from its twin's by up to 5%.
 
-| Stage | Before, two nodes | With the index's changes, one | With the [two unmerged changes](#built-and-not-merged) too, two |
+| Stage | Before, two nodes | With the index's changes, one | With [two first steps](#two-first-steps) too, two |
 |---|---|---|---|
 | Index: writing files | 7.9 | 4.9 | 5.4 |
 | Index: lookups | 4.8 | 3.3 | 3.4 |
@@ -52,10 +52,7 @@ Reading a block's tenants ahead, step by step, took the directory from 8.5 to 6.
 **Wrong guess.** [A pointer chase](cache-misses.md) says that overlapped misses cost 8 ns each, so we expected to hide most of the stage. Four overlapped
 reads of hash cells took 430 ns. We suspect nested page walks, which overlap poorly, but the machine has no counters to show it. Touch fewer lines instead.
 
-## Built, and not merged
-
-Both passed 540 new seeds of the simulator: plain, hostile, with a thief and with clients. The first outdates eight planted bugs, which were not remade,
-and neither has tests of its own.
+## Two first steps
 
 | Change | Gain, in four runs |
 |---|---|
@@ -65,7 +62,63 @@ and neither has tests of its own.
 **Wrong guess.** From the count of lines we expected the first to save 16. Together they took 2 to 4% off a warm node. In the first minute
 they gained nothing, because the compiler had more to do.
 
+## Passes over a block
+
+A test in C said why reading ahead had failed. Between visits it streamed 600 KB, as payloads do, and then read 24 objects:
+
+| ns an object | One after another | Together: one line each | Together: four lines each |
+|---|---|---|---|
+| Spread over 8 MB | 184 to 228 | 17 | 32 |
+| Over 64 MB | 256 to 284 | 28 | 48 |
+
+So misses do overlap, and it is objects that cost, not lines. Twenty objects in each of four visits cost 13 µs even when they overlap.
+Now a replica has three visits, and each reads ahead only what it will use (`ReadAhead`).
+
+The rig is that of the first account, at 14,000 a second after 70 s of warm-up. There was one run for each kind of tenant, with two nodes of the
+build before and three of the build after. The nodes were near saturation, with a p99 of 135 to 196 ms.
+
+| Stage | Flat: before | After | Skewed: before | After |
+|---|---|---|---|---|
+| Take, ack and commit | 25.0 to 26.5 | 14.5 to 16.6 | 24.1 to 25.0 | 15.7 to 16.6 |
+| Log records and catalog | 19.9 to 20.7 | 12.5 to 13.4 | 17.7 to 18.1 | 11.8 to 12.5 |
+| The directory, mostly tenants | 7.9 to 8.4 | 4.6 to 5.4 | 6.6 to 6.7 | 4.9 to 6.2 |
+| The leader, on both sides of the loop | 20.0 to 22.8 | 19.0 to 21.0 | 22.5 to 22.8 | 19.8 to 20.5 |
+| The gate | 11.8 to 11.9 | 10.8 to 12.0 | 11.0 to 11.1 | 10.6 to 11.2 |
+| Index: lookups and adding | 11.3 to 12.2 | 12.4 to 14.2 | 10.0 to 10.6 | 11.4 to 12.5 |
+| Index: writing files | 33.6 to 34.6 | 39.2 to 40.6 | 33.4 to 33.8 | 34.4 to 35.0 |
+| Signatures, SHA-256 and TLS | 44.9 to 45.1 | 45.6 to 47.5 | 45.0 to 46.3 | 47.3 to 48.2 |
+| Sockets and framing | 43.4 to 45.1 | 46.0 to 48.2 | 43.2 to 44.3 | 48.0 to 49.5 |
+| All | 267 to 272 | 255 to 258 | 257 to 259 | 249 to 257 |
+
+The stages that changed lost about 20 µs, but the whole lost only 13 with flat tenants and 5 with skewed ones. The index and the sockets were
+dearer on the newer nodes. We did not find why. Writing index files includes a merge, the first touch of pages in memory (16 µs), and a tree
+of stream names (7 µs) that has since become a sort.
+
+Each step by itself, in one cluster with the step before it. There was one run each, so a difference under 1 µs is noise.
+
+| Change | Gain | Kept |
+|---|---|---|
+| [Two first steps](#two-first-steps): count a block's acks once they can commit; flat rows of tenants | 2.5 to 3 of taking, 1 to 3.5 of records, 1.5 to 3 of the directory | yes |
+| Read ahead for each pass, and store a block with one call | About 4 more of taking, and 3 to 5 of records | yes |
+| A majority's acks that are counted together commit without the replica's tally | 1 | yes |
+| Admitted appends reach the loop up to 64 at a time, and are read ahead | 0 to 2 | yes |
+| Count every ack as it comes, now that a visit is cheap | No difference, before the commit without a tally | no |
+| Read tenants' objects ahead, in place of the flat rows | 1 to 2 worse | no |
+| Read ahead both lookups of an append, and the rows of a bucket | none | no |
+
+**Why a commit may skip the tally.** It does so only if the newest configuration is not joint, seats every member and has no learner, and
+the entry comes after it. A block's ack is a recovered, seated member's, so `Quorum`'s rule is then a count. Every other case goes to the tally.
+Counting an ack later is the same as the network delaying it. Three planted bugs cover the count.
+
+**Wrong guesses.**
+
+- From the C test we expected 30 ns an object, and taking and acking at 7. By the profile an object that is read ahead costs about twice that.
+- We expected to halve the leader. Its profile stayed flat: no line costs more than 0.7 µs.
+- We expected reading a block's index cells ahead to halve adding rows. It made no difference that we could measure.
+
 ## What is left
 
-No line of the leader costs more than 1 µs, so it has no quick gain. Halving any of these stages needs a shard's steady state in one or two lines of a
-node-wide array, shared by the replica and the catalog. That was not tried.
+- A shard's steady state in one row of a node-wide array, shared by the replica and the catalog, was not tried. It could save the 5 µs or so of reading ahead.
+- An append's lookups wait for a page walk in each index file. They would overlap only if a frame's requests were looked up together.
+- A payload is copied three times on a follower, outside TLS, and ten times or more on its leader.
+- No check fails if a block's entry that goes the long way is stored before those taken ahead of it. `Blocks.take` keeps that order.
