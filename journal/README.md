@@ -79,5 +79,6 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Retired keys that made a majority](retired-majorities.md), and [a review of that and other changes](retired-keys-review.md)
 - [Pages, token reads and HTTP: fewer copies and hand-offs](client-paths.md)
 - [A burst waits, and overload is refused](one-admission.md)
+- [What stops a node of four cores](several-cores.md)
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
 - [Listing streams, and importing events](streams-and-import.md)

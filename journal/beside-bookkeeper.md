@@ -14,7 +14,7 @@ shape. The figures came from a driver outside this repository, so nobody else co
 
 Against 0.1.0 on the same boxes, the servers' CPU fell by 0 to 12% at 20,000/s. At 40,000, where 0.1.0 failed appends in
 every set and Hawser in one, the median fell from 235 to 194 µs. The most served rose from about 36,000 to 51,000. CPU
-figures are medians of six sets. Later commits, among them the work on [leaders](few-leaders.md), were not measured.
+figures are medians of six sets. Later commits, among them the work on [leaders](few-leaders.md), were not measured. [A later comparison](several-cores.md#beside-bookkeeper-again) found BookKeeper further ahead.
 
 ## Method
 
