@@ -96,7 +96,7 @@ class MembershipTest {
             cluster.ok("node vouch 1 2 3 4");
             cluster.awaitAtRest();
             cluster.ok("node vouch 2");
-            assertTrue(cluster.ok("audit").out().contains("(admin): vouch for node 2"));
+            assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": vouch for node 2"));
         }
     }
 

@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.admin.Deadline;
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.Main;
 import dev.hawser.cli.cluster.ClusterSpec;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.Json;
+import dev.hawser.client.Profile;
 import dev.hawser.directory.Build;
 import dev.hawser.node.Node;
 import dev.hawser.node.config.Bundle;
@@ -27,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
@@ -113,6 +116,11 @@ final class OperatedCluster implements AutoCloseable {
 
     void emptyDisk(int node) throws IOException {
         Files.move(bundle(node).resolve("data"), bundle(node).resolve("lost-data"));
+    }
+
+    /** How the audit list names the admin profile's credential. */
+    String actor() throws IOException {
+        return HexFormat.of().toHexDigits(Provisioning.credentialId(Profile.load(profile).key())) + " (admin)";
     }
 
     /** Runs a command line, split at spaces, under the admin profile. */

@@ -46,7 +46,7 @@ class RotationTest {
             cluster.ok("keys enrol --node 4");
             assertTrue(Profile.load(cluster.profile).seeds().contains(fourth));
             cluster.awaitSaying("is healthy");
-            assertTrue(cluster.ok("audit").out().contains("(admin): enrol node 4 with key 4"));
+            assertTrue(cluster.ok("audit").out().contains(cluster.actor() + ": enrol node 4 with key 4"));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a replica that retired keys have taken to a term which its shard refuses. A term cannot be taken back, so it starts
- * again empty. That takes a recovered majority without it, which has all that was committed.
+ * again empty. That takes a recovered majority without it, which has all that was committed. The directory hears late
+ * of a hand-over, and those who have left linger in their last term, so it takes one of each generation that may be in force.
  */
 final class TermAudit {
     /** A member has acked in an earlier term from one time to the other, and been shown the proof each time. */
@@ -56,18 +58,23 @@ final class TermAudit {
                 && set.failureDetector.reachable(from)) {
             doubt.dissents.merge(from, new Dissent(now, now), (old, _) -> new Dissent(old.since, now));
         }
-        List<Integer> members = loop.directory.topology().placement(shard.id).current();
-        if (members.stream().filter(node -> hasRefused(doubt.dissents.get(node))).count() >= Shards
-                .majority(members.size())) {
+        Placement placement = loop.directory.topology().placement(shard.id);
+        if (placement.generations().stream().skip(placement.settled())
+                .allMatch(generation -> isRefusedBy(generation.voters(), doubt))) {
             doubts.remove(shard.id);
             loop.alarm("retired keys had taken this node's replica of " + ReplicaDiagnosis.name(shard.id)
                     + " to a term that the other members refuse, so it has dropped it and copies again");
             set.replaceWithEmpty(shard);
         } else if (now - doubt.askAt >= 0) {
             doubt.askAt = now + loop.timeouts.retry();
-            members.stream().filter(node -> node != loop.self())
+            placement.hosts().stream().filter(node -> node != loop.self())
                     .forEach(node -> set.host.send(node, new Message.Probe(shard.id, 0)));
         }
+    }
+
+    private boolean isRefusedBy(List<Integer> members, Doubt doubt) {
+        return members.stream().filter(node -> hasRefused(doubt.dissents.get(node))).count() >= Shards
+                .majority(members.size());
     }
 
     private boolean hasRefused(@Nullable Dissent dissent) {

@@ -5,14 +5,18 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Reports;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
@@ -127,6 +131,42 @@ class MisledReplicaTest {
             s.until("E is back", () -> s.replica(s.e).term() == term && s.replica(s.e).answers());
             assertEquals(s.read(s.c, null).events(), s.read(s.e, token).events());
             assertTrue(s.e.boot().alarms().getFirst().contains("a term that the other members refuse"));
+        });
+    }
+
+    /** The directory has not heard of the hand-over, so by it A, B and C are still a majority. */
+    @Test
+    void membersThatHaveLeftCannotMakeATrueReplicaStartAgain() {
+        Stage.play(9, 1, s -> {
+            s.commit();
+            s.settle();
+            long oldTerm = s.replica(s.a).term();
+            Position oldEnd = s.last(s.a);
+            // The directory's leader would tell itself of the hand-over.
+            List<Machine> spare = s.nodes.stream().skip(5)
+                    .filter(node -> node.boot().engine().replica(Shards.DIRECTORY) == null
+                            || !node.boot().engine().replica(Shards.DIRECTORY).leads())
+                    .toList();
+            s.assume(spare.size() == 3);
+            Machine[] next = {spare.get(0), spare.get(1), spare.get(2), s.d, s.e};
+            Stage.Dam settling = s.dam((_, _, message) -> message instanceof Message.Report report
+                    && Reports.nodeWithNewKey(report.record()) == 0);
+            s.operator.move(0, Stage.ids(next));
+            s.commit(s.leader(spare));
+            s.rotate(next);
+            assertEquals(0, s.e.boot().engine().directory().settledGeneration(0));
+
+            Replica before = s.replica(s.e);
+            for (int round = 0; round < 100; round++) {
+                for (Machine left : List.of(s.a, s.b, s.c)) {
+                    s.deliver(left, s.e,
+                            new Message.Ack(0, oldTerm, oldEnd, new Incarnation(1, RecoveryStatus.RECOVERED), -1, false,
+                                    0));
+                }
+                s.run(100 * MILLI);
+            }
+            assertSame(before, s.replica(s.e));
+            settling.remove();
         });
     }
 
