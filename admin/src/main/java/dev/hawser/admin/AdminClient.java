@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ public final class AdminClient {
     public static final String READMIT = "readmit";
     public static final String CONSENT = "level-consent";
     public static final String ARCHIVE_FLUSH = "archive-flush";
+    public static final String PEER_HINTS = "peer-hints";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
@@ -216,6 +218,14 @@ public final class AdminClient {
         return client.withTimeout(PATIENCE)
                 .callAsync(node, ARCHIVE_FLUSH, flush.write(new WireWriter()).list(shards, Shards::write).toBytes())
                 .thenApply(bytes -> WireReader.leading(bytes, in -> in.list(shards.size(), Shards::read)));
+    }
+
+    /** Gives nodes further peer addresses to try, by id, in place of any that they were given before. */
+    public CompletableFuture<Answers<byte[]>> hintPeers(Collection<Integer> nodes, Map<Integer, String> peers) {
+        HawserClient brief = patientFor(nodes);
+        byte[] body = new WireWriter().list(List.copyOf(peers.entrySet()),
+                (peer, out) -> out.number(peer.getKey()).string(peer.getValue())).toBytes();
+        return Answers.of(nodes, node -> brief.callAsync(node, PEER_HINTS, body));
     }
 
     /** Writes to a node's log who is about to do what to it. */

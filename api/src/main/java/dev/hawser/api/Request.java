@@ -167,10 +167,10 @@ public sealed interface Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
                 "directory-mark", "genesis", "outcome", "tenants", "tenant-states", "removals", "access", "credentials",
-                "audit", "next-keys", "level-consent",
+                "audit", "next-keys", "level-consent", "peer-hints",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
-                "directory-mark", "genesis", "announce", "vouch");
+                "directory-mark", "genesis", "announce", "vouch", "peer-hints");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

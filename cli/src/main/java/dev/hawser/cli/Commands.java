@@ -15,6 +15,7 @@ import dev.hawser.cli.admin.KeysRevoke;
 import dev.hawser.cli.admin.KeysRotate;
 import dev.hawser.cli.admin.KeysSplit;
 import dev.hawser.cli.admin.NodeAdd;
+import dev.hawser.cli.admin.NodeAddress;
 import dev.hawser.cli.admin.NodeDrain;
 import dev.hawser.cli.admin.NodeRemove;
 import dev.hawser.cli.admin.NodeRestore;
@@ -104,6 +105,7 @@ public final class Commands {
         routes.add(new Route("credential revoke", CredentialRevoke.class));
         routes.add(new Route("credential list", CredentialList.class));
         routes.add(new Route("node add", NodeAdd.class));
+        routes.add(new Route("node address", NodeAddress.class));
         routes.add(new Route("node drain", NodeDrain.class));
         routes.add(new Route("node remove", NodeRemove.class));
         routes.add(new Route("node restore", NodeRestore.class));

@@ -328,6 +328,7 @@ final class RoutingTable {
 
     private CompletableFuture<Io.Connection> dial(NodeChannel channel) {
         dialled.add(channel);
-        return io.dial(channel.address, channel.node(), this::keyFloor, channel);
+        return io.dial(shared.options().addressToDial(channel.node(), channel.address), channel.node(), this::keyFloor,
+                channel);
     }
 }

@@ -113,7 +113,8 @@ final class Witnesses {
         NodeChannel usual = question.afresh() ? null : routingTable.linkAt(question.witness(), question.node());
         NodeChannel channel = usual != null
                 ? usual
-                : routingTable.linkApart(question.witness(), base == null ? shared.retirements() : base.known);
+                : routingTable.linkApart(shared.options().addressToDial(question.node(), question.witness()),
+                        base == null ? shared.retirements() : base.known);
         ioThread.probe(channel, question.forProof() ? new Request.ProveRoutes(known) : new Request.Confirm(known),
                 (by, reply) -> {
                     if (usual == null) {

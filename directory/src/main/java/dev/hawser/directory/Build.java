@@ -21,7 +21,8 @@ public record Build(String version, int newestLevel, Map<Class<?>, Integer> kind
     public static final Build CURRENT = new Build(
             Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "dev"), SECOND_LEVEL,
             Map.of(DirectoryRecord.NamedOrder.class, SECOND_LEVEL, Change.SetFrozen.class, SECOND_LEVEL,
-                    Change.SetArchive.class, SECOND_LEVEL, Change.BeginEra.class, SECOND_LEVEL));
+                    Change.SetAddresses.class, SECOND_LEVEL, Change.SetArchive.class, SECOND_LEVEL,
+                    Change.BeginEra.class, SECOND_LEVEL));
 
     /** The lowest level at which a change or a record has any effect. */
     int levelOf(Object changeOrRecord) {

@@ -245,6 +245,7 @@ final class DirectoryStateMachine {
                     case Change.DrainNode c -> placed.vacate(c.node(), NodeState.DRAINING);
                     case Change.RemoveNode c -> placed.remove(c);
                     case Change.RestoreNode c -> placed.restore(c.node());
+                    case Change.SetAddresses c -> placed.readdress(c.nodes());
                     case Change.IssueKey c -> placed.issue(c.key(), cluster);
                     case Change.RetireKeys c -> placed.raiseFloor(c.node(), c.floor());
                     case Change.PublishAuthority c -> placed.publish(c.authority(), cluster);

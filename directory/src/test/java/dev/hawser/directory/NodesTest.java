@@ -9,9 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Reports;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.Genesis;
+import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -27,6 +30,26 @@ class NodesTest {
 
     private List<Integer> peersOf(int node) {
         return List.copyOf(cluster.topology().shardPeers(node));
+    }
+
+    @Test
+    void fromTheSecondLevelNodesMoveAndMaySwapAddresses() {
+        NodeSpec one = cluster.topology().node(1).spec();
+        NodeSpec two = cluster.topology().node(2).spec();
+        Change swap = new Change.SetAddresses(List.of(two.withId(1), one.withId(2)));
+        assertFalse(directory.wantsReport(cluster.sign(cluster.command(List.of(swap)), 0)));
+        Id128 order = Id128.random(cluster.random);
+        Change raise = new Change.RaiseLevel(2, IntStream.rangeClosed(1, 15).mapToObj(
+                node -> cluster.signer(node).seal(Change.RaiseLevel.digest(directory.cluster(), order, 2))).toList());
+        cluster.commit(cluster.sign(new SignedCommand(order, "operator", 0, List.of(raise)), 0));
+
+        assertEquals("node 2 already has that address", cluster.run(new Change.SetAddresses(List.of(two.withId(1)))));
+        assertNull(cluster.run(swap));
+        assertEquals(new NodeSpec(1, one.zone(), two.peer(), two.client(), two.http()),
+                cluster.topology().node(1).spec());
+        assertEquals(one.client(), directory.routes().nodes().get(1).address());
+        assertNull(cluster.run(Change.RemoveNode.byForce(1)));
+        assertEquals("node 1 has been removed", cluster.run(new Change.SetAddresses(List.of(two.withId(1)))));
     }
 
     @Test

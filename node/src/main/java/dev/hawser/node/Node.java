@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.LeaseClock;
 import dev.hawser.api.Reply;
@@ -121,6 +122,10 @@ public final class Node implements NodeContext, AutoCloseable {
                     threads.archiveWork());
             operations = new Operations(directory, wiring.engine::mayShowTenants, alarms, threads);
             wiring.keyRotation.register(operations);
+            operations.registerForAdmins(AdminClient.PEER_HINTS, (_, call) -> {
+                wiring.links.hint(call.body());
+                return new Reply.Result(new byte[0]);
+            });
             client = HawserClient.forwarding(config.cluster().toString(), () -> keys.current().dialPeer(),
                     new Forwarding(directory),
                     ClientOptions.defaults().withRoutes(directory::routes).withNearNode(config.node())

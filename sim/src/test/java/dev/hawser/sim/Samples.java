@@ -128,6 +128,7 @@ public final class Samples {
                 new Change.DrainNode(1), Change.RemoveNode.byForce(2), new Change.RestoreNode(3),
                 new Change.IssueKey(directory.issuedKey(1)), new Change.RetireKeys(4, 5),
                 new Change.PublishAuthority(directory.topology().authorities().getLast()),
+                new Change.SetAddresses(List.of(Keys.spec(1))),
                 new Change.Remark("remark"), new Change.SetFrozen("tenant", true), new Change.EndOrders(),
                 new Change.BeginEra(new Era(1L << 32, 33, List.of(Keys.spec(6)),
                         List.of(new Era.Cut(7, new Id128(8, 9), List.of(6))))),

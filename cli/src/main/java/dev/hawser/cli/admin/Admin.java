@@ -12,6 +12,8 @@ import dev.hawser.admin.pki.AuthorityChain;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Key;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.client.ClientOptions;
+import dev.hawser.client.ClientOptions.Detour;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Profile;
@@ -51,16 +53,23 @@ public final class Admin implements AutoCloseable {
     private final AdminClient calls;
     private final Evidence evidence;
 
-    private Admin(Path file) throws IOException {
+    private Admin(Path file, List<Detour> detours) throws IOException {
         profile = Profile.load(file);
         secrets = new AuthoritySecrets(file);
-        client = HawserClient.connect(profile);
+        client = HawserClient.connect(profile.withSeeds(ProfileFile.seedsAfter(profile.seeds(), detours)),
+                ClientOptions.defaults().withDetours(detours)
+                        .withNearNode(detours.isEmpty() ? 0 : detours.getFirst().node()));
         calls = new AdminClient(client);
         evidence = new Evidence(calls);
     }
 
     public static Admin connect(Path profile) throws IOException {
-        return new Admin(profile);
+        return connect(profile, PendingMove.load(profile).stream().map(PendingMove::detour).toList());
+    }
+
+    /** It asks the first detour's node first, because no other may be where the directory says. */
+    static Admin connect(Path profile, List<Detour> detours) throws IOException {
+        return new Admin(profile, detours);
     }
 
     /** Asks every node of the {@linkplain #directory() directory} for its report. */
@@ -70,7 +79,7 @@ public final class Admin implements AutoCloseable {
 
     /** The same, even if no majority confirms the directory: for looking at a broken cluster, and mending it. */
     public ClusterStatus survey() {
-        return permitted(await(calls.statusAt(asCommand(evidence::bestDirectory)).thenCompose(calls::lookAgain)));
+        return permitted(await(calls.statusAt(bestDirectory()).thenCompose(calls::lookAgain)));
     }
 
     /** A provisioner is given the directory and no report, which must not read as if every node were down. */
@@ -85,6 +94,11 @@ public final class Admin implements AutoCloseable {
     /** The directory as a majority of its members give it. They need not have a leader. */
     public DirectoryView directory() {
         return asCommand(evidence::directory);
+    }
+
+    /** The same, or without a majority the newest word. */
+    DirectoryView bestDirectory() {
+        return asCommand(evidence::bestDirectory);
     }
 
     Evidence evidence() {

@@ -55,11 +55,15 @@ public final class NodeAdd extends AdminCommand {
     protected void checkUsage() {
         requireUsage((host == null) == (out == null) && (host == null || (zone != null && dir == null)),
                 "for a real machine give --host, --zone and --out; for a local cluster, neither --host nor --out");
+        checkAddress(host, port);
+        String problem = zone == null ? null : Limits.nameProblem("zone", zone);
+        requireUsage(problem == null, String.valueOf(problem));
+    }
+
+    static void checkAddress(@Nullable String host, @Nullable Integer port) {
         requireUsage(host == null || host.matches("[A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]"),
                 "--host takes a DNS name, an IPv4 address or an [IPv6] one; the port goes in --port");
         requireUsage(port == null || (port >= 1 && port <= 65_533), "--port is from 1 to 65533");
-        String problem = zone == null ? null : Limits.nameProblem("zone", zone);
-        requireUsage(problem == null, String.valueOf(problem));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.cli.admin;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Retirements;
 import dev.hawser.cli.support.Terminal;
+import dev.hawser.client.ClientOptions.Detour;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,6 +69,17 @@ final class ProfileFile {
         }
     }
 
+    /** The new addresses first, and then the seeds that have not moved. */
+    static List<String> seedsAfter(List<String> seeds, List<Detour> moves) {
+        return Stream.concat(moves.stream().map(Detour::to),
+                seeds.stream().filter(seed -> moves.stream().noneMatch(move -> seed.equals(move.from())))).distinct()
+                .toList();
+    }
+
+    static void moveSeeds(Path file, List<Detour> moves, Terminal terminal) {
+        editSeeds(file, seeds -> seedsAfter(seeds, moves).stream(), terminal);
+    }
+
     /** Swaps removed nodes among the seeds for current ones, so that the profile outlives the founding nodes. */
     static void refreshSeeds(Path file, Topology topology, Terminal terminal) {
         refreshSeeds(file, topology, Set.of(), terminal);
@@ -76,13 +89,16 @@ final class ProfileFile {
     static void refreshSeeds(Path file, Topology topology, Set<Integer> revoked, Terminal terminal) {
         Set<String> dropped = topology.nodes().stream().filter(node -> node.removed() || revoked.contains(node.id()))
                 .map(node -> node.spec().client()).collect(Collectors.toSet());
+        editSeeds(file, seeds -> Stream.concat(seeds.stream().filter(seed -> !dropped.contains(seed)),
+                topology.active().stream().filter(node -> !revoked.contains(node.id())).map(NodeSpec::client)),
+                terminal);
+    }
+
+    private static void editSeeds(Path file, Function<List<String>, Stream<String>> edit, Terminal terminal) {
         try {
             update(file, profile -> {
-                List<String> seeds = Stream
-                        .concat(profile.seeds().stream().filter(seed -> !dropped.contains(seed)),
-                                topology.active().stream().filter(node -> !revoked.contains(node.id()))
-                                        .map(NodeSpec::client))
-                        .distinct().limit(Math.max(MOST_SEEDS, profile.seeds().size())).toList();
+                List<String> seeds = edit.apply(profile.seeds()).distinct()
+                        .limit(Math.max(MOST_SEEDS, profile.seeds().size())).toList();
                 return seeds.isEmpty() ? profile : profile.withSeeds(seeds);
             });
         } catch (IOException e) {

@@ -50,12 +50,26 @@ public final class TopologyEdit {
     public void add(NodeSpec spec, int authority, long keyFloor) {
         require(spec.id() == nodes.size() + 1, () -> "the next node's id is " + (nodes.size() + 1) + ", not "
                 + spec.id() + "; ids are never used twice");
+        requireOwnAddresses(spec);
+        nodes.add(NodeEntry.joining(spec, authority, index).withFloor(keyFloor));
+    }
+
+    public void readdress(List<NodeSpec> moved) {
+        for (NodeSpec spec : moved) {
+            NodeEntry node = member(spec.id());
+            nodes.set(node.id() - 1, node.withAddressesOf(spec));
+        }
+        moved.forEach(this::requireOwnAddresses);
+    }
+
+    private void requireOwnAddresses(NodeSpec spec) {
         for (NodeEntry node : nodes) {
             NodeSpec other = node.spec();
-            require(node.removed() || Collections.disjoint(List.of(spec.peer(), spec.client()),
-                    List.of(other.peer(), other.client())), () -> "node " + node.id() + " already has that address");
+            require(node.removed() || node.id() == spec.id()
+                    || Collections.disjoint(List.of(spec.peer(), spec.client()),
+                            List.of(other.peer(), other.client())),
+                    () -> "node " + node.id() + " already has that address");
         }
-        nodes.add(NodeEntry.joining(spec, authority, index).withFloor(keyFloor));
     }
 
     /** No shard is handed over, since nobody is left to do so: the era's voters hold each at once. */

@@ -17,6 +17,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** One step of an {@link SignedCommand}. */
 public sealed interface Change {
@@ -54,6 +55,9 @@ public sealed interface Change {
 
     /** Lets a drained or absent node be given shards again. */
     record RestoreNode(int node) implements Change {}
+
+    /** Gives nodes other addresses, together so that two can swap theirs. Their zones stay as they are. */
+    record SetAddresses(List<NodeSpec> nodes) implements Change {}
 
     /** Offers a node its next key. The old one retires when the node proves that it uses the new. */
     record IssueKey(IssuedKey key) implements Change {}
@@ -120,6 +124,7 @@ public sealed interface Change {
             case RaiseLevel c -> out.u8(15).number(c.level()).list(c.consents(), Seal::write);
             case SetArchive c -> c.location().write(out.u8(16));
             case BeginEra c -> c.era().write(out.u8(17));
+            case SetAddresses c -> out.u8(24).list(c.nodes(), NodeSpec::write);
         }
     }
 
@@ -144,6 +149,7 @@ public sealed interface Change {
             case 16 -> new SetArchive(ArchiveLocation.read(in));
             case 17 -> new BeginEra(Era.read(in));
             case 20 -> new SetFrozen(in.string(), in.bool());
+            case 24 -> new SetAddresses(in.list(Integer.MAX_VALUE, NodeSpec::read));
             default -> throw new MalformedException("unknown change");
         };
     }
@@ -160,6 +166,8 @@ public sealed interface Change {
             case DrainNode c -> "drain node " + c.node();
             case RemoveNode c -> "remove node " + c.node() + (c.checkedAt() == RemoveNode.FORCED ? " by force" : "");
             case RestoreNode c -> "restore node " + c.node();
+            case SetAddresses c -> "move " + c.nodes().stream().map(node -> "node " + node.id() + " to " + node.peer())
+                    .collect(Collectors.joining(", "));
             case IssueKey c -> "issue key " + KeyRank.epoch(c.key().keyCertificate().rank()) + " to node "
                     + c.key().keyCertificate().node();
             case RetireKeys c -> "revoke the keys of node " + c.node() + " before epoch " + KeyRank.epoch(c.floor());

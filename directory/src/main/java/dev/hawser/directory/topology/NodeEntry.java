@@ -47,6 +47,11 @@ public record NodeEntry(NodeSpec spec, NodeState state, long since, long keyFloo
                 : new NodeEntry(spec, changed, index, keyFloor, issued);
     }
 
+    public NodeEntry withAddressesOf(NodeSpec moved) {
+        return new NodeEntry(new NodeSpec(id(), spec.zone(), moved.peer(), moved.client(), moved.http()), state, since,
+                keyFloor, issued, lastEpoch);
+    }
+
     public NodeEntry withFloor(long floor) {
         return new NodeEntry(spec, state, since, Math.max(floor, keyFloor), issued, lastEpoch);
     }

@@ -7,7 +7,9 @@ import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
@@ -23,6 +25,8 @@ final class Dialler {
     private final Executor control;
     private final Map<Integer, String> seedsFound = new HashMap<>();
     private Map<Integer, String> wanted = Map.of();
+    /** Where an operator says that nodes have moved. Each lasts until the directory moves that peer. */
+    private final Map<Integer, String> hints = new TreeMap<>();
     private int lonelyTicks;
     private int seedTicks;
     private int nextSeed;
@@ -37,7 +41,13 @@ final class Dialler {
         this.control = control;
     }
 
+    void hint(Map<Integer, String> addresses) {
+        hints.clear();
+        hints.putAll(addresses);
+    }
+
     void want(Map<Integer, String> peers) {
+        hints.keySet().removeIf(node -> wanted.containsKey(node) && !wanted.get(node).equals(peers.get(node)));
         wanted = peers;
         assignAddresses();
     }
@@ -59,8 +69,15 @@ final class Dialler {
                 seedsFound.clear();
                 assignAddresses();
             }
-        } else if (seedTicks++ % settings.ticks(500) == 0 && !settings.seeds().isEmpty()) {
-            String seed = settings.seeds().get(Math.floorMod(nextSeed++, settings.seeds().size()));
+        } else if (seedTicks++ % settings.ticks(500) == 0) {
+            tryNextSeed();
+        }
+    }
+
+    private void tryNextSeed() {
+        List<String> seeds = Stream.concat(settings.seeds().stream(), hints.values().stream()).toList();
+        if (!seeds.isEmpty()) {
+            String seed = seeds.get(Math.floorMod(nextSeed++, seeds.size()));
             if (!seedsFound.containsValue(seed)) {
                 askWhoIsAt(seed);
             }
@@ -90,11 +107,17 @@ final class Dialler {
                 // The lower id goes first, which spares most pairs a duplicate handshake.
                 boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
                 if (myTurn && state.address != null && state.mayDial(System.nanoTime())) {
-                    dial(state, state.address, peerChannel, own);
+                    dial(state, nextAddress(state, state.address), peerChannel, own);
                 }
                 return;
             }
         }
+    }
+
+    /** The directory's address and another take turns, so that whichever is wrong cannot hide the peer. */
+    private String nextAddress(PeerState state, String usual) {
+        state.triedHint = !state.triedHint;
+        return state.triedHint ? hints.getOrDefault(state.node, seedsFound.getOrDefault(state.node, usual)) : usual;
     }
 
     private void dial(PeerState state, String address, PeerChannel peerChannel, NodeKeys own) {

@@ -3,14 +3,18 @@ package dev.hawser.node.peers;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.transport.Acceptor;
+import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Refusal;
 import dev.hawser.transport.Sockets;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -71,6 +75,22 @@ public final class PeerLinks implements AutoCloseable {
     public void connect(Map<Integer, String> peers) {
         Map<Integer, String> copy = Map.copyOf(peers);
         control(() -> dialler.want(copy));
+    }
+
+    /** Takes the body of {@code AdminClient.hintPeers}. A false hint costs every other dial, and nothing else. */
+    public void hint(byte[] body) {
+        Map<Integer, String> hints = new HashMap<>();
+        for (var hint : WireReader.whole(body,
+                in -> in.list(MAX_CONNECTIONS, from -> Map.entry(from.smallNumber(), from.string())))) {
+            try {
+                Addresses.parse(hint.getValue());
+            } catch (IllegalArgumentException e) {
+                throw new MalformedException("an address is not host:port");
+            }
+            hints.put(hint.getKey(), hint.getValue());
+        }
+        hints.remove(settings.node());
+        control(() -> dialler.hint(hints));
     }
 
     /** Sends a frame on the data channel, or drops it if there is none. It is encoded on the connection's thread. */

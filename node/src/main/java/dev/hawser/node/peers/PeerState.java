@@ -21,6 +21,8 @@ final class PeerState {
     /** Where to dial, if this node wants the links; otherwise they last while the peer wants them. */
     @Nullable
     String address;
+    /** Whether the last dial was for a hint at another address. */
+    boolean triedHint;
     boolean wantedByPeer;
     long highestSerial;
     /** A connection is being made; {@link #attempt} is that connection once it is authenticated. */

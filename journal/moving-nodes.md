@@ -1,0 +1,45 @@
+# Moving nodes, and HTTPS in somebody else's network
+
+## The problem
+
+A trial behind nginx found that a node's address was fixed for life, that its certificate named only that address, and that an HTTP caller could not
+find the other nodes. nginx checks every upstream against one DNS name, so the trial had turned verification off.
+
+## When all have moved
+
+An address changes by an order, an order needs the directory, and the directory's members look for each other at the old addresses.
+
+| Option | Verdict |
+|---|---|
+| Each node announces its own address | A node behind a proxy does not know it, and a stolen key could redirect its callers with no operator. |
+| Edit `seeds` everywhere | The nodes would meet, but the command's leases still need a majority at the addresses in the signed routes. |
+| One command with a list of all moves | Quicker for hundreds of nodes, but a second form of the command. The order already takes a list, so it can be added. |
+| **Hints to the nodes, and detours in the command's client** | Chosen. |
+
+Only the last was built. A *hint* is a second address for a peer, tried in turn with the directory's, so a false one costs half the dials. A *detour* changes
+only the socket that the client opens: witnesses keep their names, and the certificate, the key floor and the lease are checked as before. So neither
+touches a rule of trust. A detour is keyed by node and old address, so it lapses by itself when the routes change, even if two nodes swap.
+
+Moves that wait are in a file beside the profile. Holding them only in the nodes would have lost them at a restart, and `status` and `node vouch`, which an operator
+needs if a member stays down, could not have reached the nodes.
+
+A client whose every seed has moved, and that was not running at the time, cannot follow: it has nobody to ask.
+
+## Names come with a new key
+
+Certifying the old key again would need its public half from a node that may be down, and a second way to deliver certificates. A rotation already does both.
+The price is a second step for a node that was down when it moved.
+
+`https-names` rides on the node's answer to `next-keys`. A separate call could fail by itself, and the rotation would then drop the names silently. It is the node's word, so a
+stolen node can ask for any name; the command prints them, and the name constraints that retire a key exclude its whole certificate. Keeping the names in the
+directory would close that, at the cost of a second place to set them.
+
+## A list that is never silently stale
+
+A node that is cut off thinks its directory current for up to 30 s. `GET /v1/nodes` therefore sends its check of the key through the node's own client, which
+answers only under a 4 s lease, and compares its copy with the routes that this round proved. It needed no new message.
+
+## The operator's certificate
+
+The files are compared by content each second, since renewals swap links and keep times. They must be the same twice before they are used, because a chain that is cut
+between two certificates parses. One that stays cut there is taken: nothing in it shows the loss. A test serves a retired key behind the recipe, and nginx refuses it by `ca.pem`'s constraints.
