@@ -91,8 +91,8 @@ public interface Host {
     /** The last index that the store has given up for the archive's copy, or 0. */
     long trimmed(int shard);
 
-    /** Tells a member that lacks trimmed entries of a base to start from. It may come to nothing. */
-    void offerBase(int shard, int node);
+    /** Tells a member that lacks trimmed entries of a base to start from. It may come to nothing, or to a {@link Backlog#send}. */
+    void offerBase(Backlog backlog);
 
     /** Calls {@link Backlog#send} once, when its turn has come. */
     void catchUp(Backlog backlog);

@@ -144,7 +144,7 @@ final class Progress implements Backlog {
             host.catchUp(this);
         } else if (host.now() - offerAt >= 0) {
             offerAt = host.now() + host.resendAfter();
-            host.offerBase(replica.shard, node);
+            host.offerBase(this);
         }
     }
 

@@ -148,6 +148,7 @@ public final class Simulation {
             Operator operator = new Operator(world);
             Clients clients = new Clients(world, operator);
             Archivist archivist = new Archivist(world, operator);
+            world.localRetentionBytes = dice.among(1, 1, 4 << 10, 32 << 10, 0);
             world.machines().forEach(Machine::start);
             operator.raiseLevel();
             world.scheduler.runUntil(operator::isIdle, 60 * SECOND);

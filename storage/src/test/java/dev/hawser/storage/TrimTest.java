@@ -132,6 +132,29 @@ class TrimTest {
         assertEquals(0, saved.committed().index());
     }
 
+    @Test
+    void entriesThatDamageCutOffAreNotTakenForThoseFetchedAgain() throws IOException {
+        SteppedStore s = new SteppedStore(1);
+        IntStream.range(0, 10).forEach(_ -> append(s, 0));
+        s.store.close();
+        List<SealedBatch> log = logs.get(0);
+        s.damage(log.get(2));
+        s.disk.delete(Manifest.FILE);
+        s.start();
+        for (List<SealedBatch> run : List.of(log.subList(2, 5), log.subList(5, 10))) {
+            s.store.append(new SealedBatch(run.stream().map(SealedBatch::first).toList(), run.getLast().seal()));
+        }
+        s.store.commit(0, 10);
+        s.store.append(Batches.of(0, 1, log.getLast().end(), List.of(batches.eventBatch("s", 11, 1, 9))));
+        s.store.commit(0, 11);
+        s.store.rebase(base(0, 5, 5));
+        s.store.close();
+        s.disk.delete(Manifest.FILE);
+        s.start();
+        assertEquals(new Store.Span(6, 10), s.store.span(0, 7));
+        assertEquals(11, s.store.head(0, Batches.streamKey("s")).version());
+    }
+
     private SteppedStore trimmedStore() throws IOException {
         SteppedStore s = new SteppedStore(1);
         s.store.save(0, Batches.hardState(0, 1, 1));

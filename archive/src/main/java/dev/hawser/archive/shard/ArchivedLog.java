@@ -80,7 +80,8 @@ public final class ArchivedLog {
         return at;
     }
 
-    private Stretch stretch(long index) {
+    /** The stretch that holds an entry, in the form in which it was archived. */
+    public Stretch stretch(long index) {
         if (stretch == null || index < stretch.firstIndex() || index > stretch.end().index()) {
             PageRef page = pageOf(Keys.stretch(index), index);
             boolean near = stretchPage != null && stretchPage.object().equals(page.object())

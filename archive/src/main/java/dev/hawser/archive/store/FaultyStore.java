@@ -70,6 +70,11 @@ public final class FaultyStore implements ObjectStore {
         hidden = _ -> false;
     }
 
+    /** What it really holds. */
+    public ObjectStore faultless() {
+        return store;
+    }
+
     /** How often the fault has struck. */
     public synchronized long count(Fault fault) {
         return counts.getOrDefault(fault, 0L);

@@ -153,6 +153,7 @@ public final class Archiver {
         }
         boolean moved = lastStore != null && !store.equals(lastStore);
         lastStore = store;
+        trimming.eachSecond();
         settleDirectoryFlushes();
         led.entrySet().removeIf(each -> {
             boolean lost = moved || !leads(shards.get(each.getKey()));

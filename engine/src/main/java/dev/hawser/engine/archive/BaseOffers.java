@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.consensus.Backlog;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
@@ -18,15 +19,18 @@ final class BaseOffers {
     private final ShardSet set;
     private final Loop loop;
     private final Proofs proofs;
+    private final ArchiveCopies copy;
 
     BaseOffers(ShardSet set, Proofs proofs) {
         this.set = set;
         loop = set.loop;
         this.proofs = proofs;
+        copy = new ArchiveCopies(set);
     }
 
     /** A recent certificate is proof enough, and needs no majority to be up: the member may be needed for one. */
-    void offer(int id, int node) {
+    void offer(Backlog backlog) {
+        int id = backlog.shard();
         HostedShard shard = set.get(id);
         StoredBase stored = loop.store.trims().base(id);
         if (shard == null || stored == null) {
@@ -36,10 +40,12 @@ final class BaseOffers {
         boolean committedIsNewest = newest != null && newest.through() >= stored.certificate().through();
         ArchiveCertificate certificate = newest != null && committedIsNewest ? newest : stored.certificate();
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
-            set.host.send(node, new Message.BaseOffer(shard.id, certificate));
+            set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));
         } else if (committedIsNewest) {
             long index = shard.replica.log().committedControlIndex();
-            loop.<@Nullable SealedBatch>offload(() -> read(shard.id, index), control -> link(shard, node, control));
+            loop.<@Nullable SealedBatch>offload(() -> read(shard.id, index), control -> link(shard, backlog, control));
+        } else {
+            copy.start(backlog);
         }
     }
 
@@ -56,11 +62,13 @@ final class BaseOffers {
         }
     }
 
-    private void link(HostedShard shard, int node, @Nullable SealedBatch control) {
+    private void link(HostedShard shard, Backlog backlog, @Nullable SealedBatch control) {
         if (control != null && !shard.isDropped()) {
             shard.replica.checkpoint(control.end(), checkpoint -> {
                 if (checkpoint != null) {
-                    set.host.send(node, new Message.LinkedBaseOffer(shard.id, control, checkpoint));
+                    set.host.send(backlog.node(), new Message.LinkedBaseOffer(shard.id, control, checkpoint));
+                } else {
+                    copy.start(backlog);
                 }
             });
         }

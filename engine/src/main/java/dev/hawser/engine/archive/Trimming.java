@@ -43,6 +43,7 @@ final class Trimming {
         trimmer = new Trimmer(set, publisher);
         offers = new BaseOffers(set, proofs);
         set.host.offerBasesWith(offers::offer);
+        set.repairs.tell(this::onDamage);
     }
 
     static long certified(HostedShard shard) {
@@ -57,7 +58,7 @@ final class Trimming {
     }
 
     void eachSecond() {
-        set.repairs.tell(this::onDamage);
+
         trimmer.eachSecond(set.all().size() < hosted);
         hosted = set.all().size();
         if (!looking) {

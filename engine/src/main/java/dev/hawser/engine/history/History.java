@@ -9,6 +9,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
@@ -76,6 +77,16 @@ public final class History implements StoreReads {
         SealedBatch run = store.run(shard, index);
         ArchivedLog archived = run == null ? holding(shard, index) : null;
         return archived == null ? run : archived.run(index);
+    }
+
+    /** Entries from a trimmed index on, as a member can be sent them. Null if that index is not trimmed. */
+    public @Nullable Stretch trimmedFrom(int shard, long index) {
+        ArchivedLog archived = holding(shard, index);
+        if (archived == null) {
+            return null;
+        }
+        Stretch stretch = archived.stretch(index);
+        return stretch.firstIndex() == index ? stretch : archived.run(index).from(index);
     }
 
     /** Needs the archive only while this node's copy of the heads is damaged. */

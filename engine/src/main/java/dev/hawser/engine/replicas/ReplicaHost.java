@@ -36,7 +36,6 @@ import dev.hawser.storage.Store;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ public final class ReplicaHost implements Host, Peers {
     private final Blocks blocks;
     private long nextBackgroundChangeAt;
     private long stallLoggedAt;
-    private BiConsumer<Integer, Integer> baseOffers = (_, _) -> {};
+    private Consumer<Backlog> baseOffers = _ -> {};
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
@@ -265,12 +264,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public void offerBase(int shard, int node) {
-        loop.later(() -> baseOffers.accept(shard, node));
+    public void offerBase(Backlog backlog) {
+        loop.later(() -> baseOffers.accept(backlog));
     }
 
-    /** {@code offers} takes a shard and a member. */
-    public void offerBasesWith(BiConsumer<Integer, Integer> offers) {
+    public void offerBasesWith(Consumer<Backlog> offers) {
         baseOffers = offers;
     }
 

@@ -240,7 +240,9 @@ public final class Recovery {
     private @Nullable String unreadable() {
         for (int shard = DIRECTORY; shard < world.shape.shards(); shard++) {
             for (Boot boot : members(shard)) {
-                for (History.Fact fact : world.history.log(shard)) {
+                // What is trimmed was found in the archive at the time.
+                List<History.Fact> log = world.history.log(shard);
+                for (History.Fact fact : log.subList((int) boot.store().trims().trimmed(shard), log.size())) {
                     try {
                         Entry stored = boot.store().entry(shard, fact.entry.index());
                         if (stored == null || !stored.hash().equals(fact.entry.hash())) {

@@ -55,6 +55,7 @@ public final class Boot implements Platform {
     private @Nullable WatchedStore store;
     private long stepAt = NEVER;
     private long stepsAsked;
+    private long readDelayNanos;
     private long suspendedAt = NEVER;
     private long suspendedNanos;
     private int restlessTurns;
@@ -86,7 +87,8 @@ public final class Boot implements Platform {
         if (machine.pin != null) {
             directory.pin(machine.pin);
         }
-        engine = new Engine(world.shape.settings(node()), machine.signer, directory, opened,
+        engine = new Engine(world.shape.settings(node()).withLocalRetention(world.localRetentionBytes), machine.signer,
+                directory, opened,
                 this, machine.firstBoot);
         wake();
     }
@@ -273,7 +275,14 @@ public final class Boot implements Platform {
 
     @Override
     public boolean offloadArchive(Payer payer, Runnable task) {
-        offload(true, task);
+        // Reads have threads of their own, so their slow calls delay the next read, and never the node's own work.
+        later(world.vary(world.shape.syncNanos()) + readDelayNanos, () -> {
+            long owed = world.archiveDelayNanos;
+            task.run();
+            readDelayNanos = world.archiveDelayNanos - owed;
+            world.archiveDelayNanos = owed;
+        });
+        readDelayNanos = 0;
         return true;
     }
 

@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The real store, with a record beside it of what each replica has written and what a sync has covered. */
@@ -186,13 +187,18 @@ public final class WatchedStore implements Store {
         world.tell(watcher -> watcher.rebasing(boot, base));
         Shadow shadow = shadow(base.base().shard());
         if (shadow.committed < base.base().end().index()) {
+            List<History.Fact> before = List.copyOf(shadow.log.subList(0, shadow.synced));
             shadow.log.clear();
+            // It may ack the base's end at once, since that is committed, and the archive has it.
             for (History.Fact fact = world.history.fact(base.base().end().hash()); fact != null; fact = fact.before) {
                 fact.syncedBy.set(boot.node());
                 shadow.log.addFirst(fact);
             }
-            shadow.synced = shadow.log.size();
-            shadow.cuts++;
+            int length = shadow.log.size();
+            shadow.synced = (int) IntStream.range(0, Math.min(before.size(), length))
+                    .takeWhile(at -> before.get(at).equals(shadow.log.get(at))).count();
+            int cuts = ++shadow.cuts;
+            unflushed.add(() -> shadow.synced = shadow.cuts == cuts ? length : shadow.synced);
         }
         shadow.trimmed = (int) base.trimmed().index();
         store.rebase(base);

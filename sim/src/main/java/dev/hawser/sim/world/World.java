@@ -35,6 +35,8 @@ public final class World {
     public final Keys keys;
     public final Network network;
     public final History history;
+    /** For the nodes that start from now on. */
+    public long localRetentionBytes;
     /** The store that every node reaches, once the directory names an archive. */
     public final FaultyStore archive;
     /** How long the last calls to the archive would have taken. */

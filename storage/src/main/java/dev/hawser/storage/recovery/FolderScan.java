@@ -1,7 +1,6 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
@@ -58,6 +57,7 @@ public final class FolderScan {
     private final List<Damage> damage = new ArrayList<>();
     /** The newest of each incarnation. */
     private final Map<Integer, StoredBase> bases = new HashMap<>();
+    private final Map<Integer, LogStart> starts = new HashMap<>();
     private final NavigableMap<Long, ScanLane.Gap> gaps = new ConcurrentSkipListMap<>();
 
     private FolderScan(Disk disk) throws IOException {
@@ -122,8 +122,7 @@ public final class FolderScan {
      * it throws, this throws what it threw earliest in the log.
      */
     public void forEachBatch(int laneCount, Visitor visitor) throws IOException {
-        Map<Integer, Position> starts = new HashMap<>();
-        bases.forEach((incarnation, base) -> starts.put(incarnation, base.trimmed()));
+
         ScanLanes lanes = new ScanLanes(Stream
                 .generate(
                         () -> new ScanLane(emptyCatalog(), reader, MOST_HELD_BYTES / laneCount, gaps, starts, visitor))
@@ -149,6 +148,7 @@ public final class FolderScan {
                 outline.adopt(record.shard(), record.incarnation());
             } else if (record.kind() == LogRecord.Kind.BASE) {
                 outline.adopt(record.shard(), record.incarnation());
+                starts.put(record.incarnation(), LogStart.of(cluster(), record));
                 bases.put(record.incarnation(), StoredBase.read(cluster(), new WireReader(record.body())));
             } else {
                 replay.record(record);

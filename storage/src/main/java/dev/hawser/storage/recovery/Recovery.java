@@ -86,7 +86,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         private boolean filledMemtable;
 
         Attempt(Disk disk, LogFiles files, StoreSettings settings, Indexer indexer, Manifest from,
-                Map<Integer, Position> starts) {
+                Map<Integer, LogStart> starts) {
             this.disk = disk;
             this.files = files;
             this.settings = settings;

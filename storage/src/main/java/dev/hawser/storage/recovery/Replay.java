@@ -23,14 +23,14 @@ final class Replay {
     private final BiConsumer<StoredReplica, BatchSummary> onCommit;
     private final Index index;
     /** By incarnation, where an earlier replay found that logs begin. */
-    private final Map<Integer, Position> starts;
+    private final Map<Integer, LogStart> starts;
     private final Set<Integer> unlinked = new HashSet<>();
     /** The same for the next replay. A base's record comes after some of the entries that follow what it trims. */
-    final Map<Integer, Position> foundStarts = new HashMap<>();
+    final Map<Integer, LogStart> foundStarts = new HashMap<>();
     /** Whether a run was passed over that a replay with {@link #foundStarts} might take. */
     boolean missedRuns;
 
-    Replay(Catalog catalog, Index index, Map<Integer, Position> starts,
+    Replay(Catalog catalog, Index index, Map<Integer, LogStart> starts,
             BiConsumer<StoredReplica, BatchSummary> onCommit) {
         this.index = index;
         this.starts = starts;
@@ -56,7 +56,8 @@ final class Replay {
     void run(LogRecord record, BatchCodec.Decoded decoded) {
         StoredReplica replica = replica(record);
         long end = record.address() + record.storedBytes();
-        if (replica.canTake(decoded.entries().getFirst())) {
+        LogStart start = starts.get(replica.incarnation);
+        if ((start == null || record.address() >= start.address()) && replica.canTake(decoded.entries().getFirst())) {
             // The link proves that the entries before it are the ones that its writer had, so its commit holds here.
             commit(replica, record.number());
             BatchSummary batch = decoded.summary(record);
@@ -70,7 +71,7 @@ final class Replay {
     private void rebase(LogRecord record) {
         StoredReplica replica = replica(record);
         StoredBase stored = StoredBase.read(catalog.cluster, new WireReader(record.body()));
-        foundStarts.put(replica.incarnation, stored.trimmed());
+        foundStarts.put(replica.incarnation, LogStart.of(catalog.cluster, record));
         missedRuns |= unlinked.contains(replica.incarnation);
         if (stored.trimmed().index() >= replica.trimmedIndex()) {
             replica.rebase(stored, record.address(), index);
@@ -92,9 +93,9 @@ final class Replay {
 
     private StoredReplica replica(LogRecord record) {
         StoredReplica replica = catalog.adopt(record.shard(), record.incarnation());
-        Position start = replica.committedIndex() == 0 ? starts.get(replica.incarnation) : null;
+        LogStart start = replica.committedIndex() == 0 ? starts.get(replica.incarnation) : null;
         if (start != null) {
-            replica.startAt(start);
+            replica.startAt(start.trimmed());
         }
         return replica;
     }

@@ -1,6 +1,5 @@
 package dev.hawser.storage.recovery;
 
-import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
@@ -33,7 +32,7 @@ final class ScanLane {
     private final Map<Long, Gap> gaps;
     private final FolderScan.Visitor visitor;
     private final Replay replay;
-    private final Map<Integer, Position> starts;
+    private final Map<Integer, LogStart> starts;
     private final Map<Integer, Long> ends = new HashMap<>();
     private final Set<Integer> shardsWithGaps = new HashSet<>();
     /** The newest runs, so that most need not be read and hashed again when their commit comes. */
@@ -42,7 +41,7 @@ final class ScanLane {
     private long address;
 
     /** {@code gaps} is shared by all lanes, and gets each shard's first gap under the address of the run after it. */
-    ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, Map<Integer, Position> starts,
+    ScanLane(Catalog catalog, LogReader reader, long mostHeldBytes, Map<Long, Gap> gaps, Map<Integer, LogStart> starts,
             FolderScan.Visitor visitor) {
         this.starts = starts;
         this.catalog = catalog;
@@ -76,8 +75,8 @@ final class ScanLane {
     private void replayBatch(LogRecord record) {
         BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
         SealedBatch batch = intact(batches.of(record, decoded));
-        Position start = starts.get(record.incarnation());
-        long next = Math.max(ends.getOrDefault(record.shard(), 0L), start == null ? 0 : start.index()) + 1;
+        LogStart start = starts.get(record.incarnation());
+        long next = Math.max(ends.getOrDefault(record.shard(), 0L), start == null ? 0 : start.trimmed().index()) + 1;
         if (batch.first().index() <= next) {
             ends.put(record.shard(), batch.last().index());
         } else if (shardsWithGaps.add(record.shard())) {

@@ -16,6 +16,7 @@ import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.index.BatchSummary;
+import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogRecord;
 import dev.hawser.storage.maintenance.Background;
@@ -188,7 +189,11 @@ public final class RecordWriter {
     }
 
     private void logBase(StoredReplica replica, StoredBase stored) {
+        Location next = replica.committedIndex() < stored.base().end().index()
+                ? null
+                : replica.locate(stored.trimmed().index() + 1, indexer.index);
         stored.write(begin());
+        scratch.number(next == null ? StoredReplica.NOWHERE : next.address());
         replica.rebase(stored, append(LogRecord.Kind.BASE, replica, stored.trimmed().index()), indexer.index);
     }
 

@@ -1,0 +1,297 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.MILLI;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StreamHead;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchiveAudit;
+import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.directory.records.Change;
+import dev.hawser.peer.gate.Rejection;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The promises on both sides of a trim, and other systems' public bugs in tiered storage. */
+class TrimmingTest {
+    private static final Shape THREE_OF_SIX = Shape.plain(6, 3, 1);
+
+    /** Every node keeps as little as it may. */
+    private static void play(Consumer<Stage> script) {
+        Stage.play(THREE_OF_SIX, s -> {
+            s.world.localRetentionBytes = 1;
+            for (Machine machine : s.nodes) {
+                machine.kill();
+                machine.start();
+                s.recover();
+            }
+            new Archivist(s.world, s.operator).setArchive();
+            s.until("the archive is set", () -> s.nodes.stream().allMatch(node -> node.boot().archive() != null));
+            script.accept(s);
+            s.world.archive.heal();
+        });
+    }
+
+    private static List<Machine> members(Stage s) {
+        return s.world.history.configuration(0).voters().stream().map(s.world::machine)
+                .filter(machine -> machine.boot() != null).toList();
+    }
+
+    private static long trimmed(Machine machine) {
+        return machine.boot().store().trims().trimmed(0);
+    }
+
+    private static Reply.Appended commit(Stage s, Request.Append append) {
+        return s.commit(members(s), append);
+    }
+
+    private static Request.Append withId(Stage s, String id, String data) {
+        Request.Append any = s.newAppend();
+        return new Request.Append(any.key(), any.tenant(), "ids", any.expectedVersion(),
+                List.of(Event.json(id, "", data)));
+    }
+
+    /** Commits some events, and waits until every running member has trimmed them all. */
+    private static void trimAll(Stage s, int events) {
+        IntStream.range(0, events).forEach(_ -> commit(s, s.newAppend()));
+        long last = s.world.history.log(0).size();
+        s.within(60 * SECOND, "all is trimmed", () -> members(s).stream().allMatch(member -> trimmed(member) >= last));
+    }
+
+    private static void assertNothingIsTrimmed(Stage s, long before) {
+        s.never(15 * SECOND, "a replica trims", () -> members(s).stream().anyMatch(member -> trimmed(member) > before));
+    }
+
+    /** Pulsar 9306: an offload counted as complete though its record was never written. */
+    @Test
+    void anUploadWithoutACertificateTrimsNothing() {
+        play(s -> {
+            trimAll(s, 5);
+            long before = s.world.history.log(0).size();
+            int objects = s.world.archive.listAll("shards/", "").size();
+            s.dam(Message.CertifySeal.class, s.a, s.b, s.c);
+            IntStream.range(0, 20).forEach(_ -> commit(s, s.newAppend()));
+            assertNothingIsTrimmed(s, before);
+            assertTrue(s.world.archive.listAll("shards/", "").size() > objects);
+        });
+    }
+
+    @Test
+    void aLeaderThatClaimsAnUploadItNeverMadeGetsNoSeal() {
+        play(s -> {
+            trimAll(s, 5);
+            long before = s.world.history.log(0).size();
+            s.world.archive.set(Fault.LOST_WRITE, 1);
+            commit(s, s.newAppend());
+            s.run(SECOND);
+            Machine leader = s.leader(members(s));
+            Stage.Dam seals = s.dam(Message.CertifySeal.class, leader);
+            ArchiveStatement claim = new ArchiveStatement(0, 0, s.replica(leader).log().archived().statement().base(),
+                    s.last(leader), s.world.cluster());
+            members(s).stream().filter(member -> !member.equals(leader))
+                    .forEach(member -> s.deliver(leader, member, new Message.CertifyRequest(0, claim)));
+            assertNothingIsTrimmed(s, before);
+            assertEquals(List.of(), seals.held);
+        });
+    }
+
+    /** Pulsar 17512: a record that seemed to have failed had been written, and the clean-up deleted its copy. */
+    @Test
+    void aCertificateWhoseAcksAreLostStaysGood() {
+        play(s -> {
+            trimAll(s, 5);
+            String token = commit(s, s.newAppend()).token();
+            s.run(100 * MILLI);
+            Machine leader = s.leader(members(s));
+            long before = s.committed(leader);
+            Stage.Dam acks = s.dam(Message.Ack.class, leader);
+            s.within(20 * SECOND, "the others commit a certificate",
+                    () -> members(s).stream()
+                            .anyMatch(member -> s.replica(member).log().archived().through() >= before));
+            leader.kill();
+            acks.remove();
+            trimAll(s, 3);
+            leader.start();
+            s.recover();
+            assertEquals(10, s.read(leader, token).events().size());
+        });
+    }
+
+    /** Kafka 14301: a restart took the local start for the log's. */
+    @Test
+    void everythingReadsAfterARebuildAndAtANewLeader() {
+        play(s -> {
+            String token = commit(s, s.newAppend()).token();
+            Anchor cursor = s.last(s.leader(members(s))).anchor();
+            trimAll(s, 150);
+            s.run(5 * SECOND);
+            s.nodes.forEach(Machine::killAndDeleteManifest);
+            s.nodes.forEach(Machine::start);
+            s.recover();
+            s.moveAndWait(s.d, s.a, s.b);
+            s.within(30 * SECOND, "the new replica leads", () -> s.replica(s.d).takesProposals());
+            assertTrue(trimmed(s.d) > 150);
+            String key = s.newAppend().key();
+            for (Machine member : members(s)) {
+                assertEquals(152, s.read(member, token).events().size());
+                Reply feed = s.ask(member,
+                        new Request.Feed(key, Stage.TENANT, null, 0, cursor.index(), 1000, 0, cursor));
+                assertEquals(150, ((Reply.FeedPage) feed).events().size());
+                Reply streams = s.ask(member, new Request.Streams(key, Stage.TENANT, 0, "", "", 10));
+                assertEquals(List.of(new StreamHead(Stage.STREAM, 152)), ((Reply.Streams) streams).streams());
+                assertEquals(List.of(), member.boot().alarms());
+            }
+            Future<Checkpoint> proof = s.d.boot().engine().checkpoint(0, cursor.index());
+            s.until("a trimmed entry is proved", proof::isDone);
+            assertEquals(cursor, proof.resultNow().body().position().anchor());
+        });
+    }
+
+    /** Redpanda 29623: trimming lost what recognises a retry. */
+    @Test
+    void anOldIdIsKnownAfterEveryReplicaIsReplaced() {
+        play(s -> {
+            List<String> ids = List.of("7", "8", "f3a9c1", "0b77e2");
+            List<Reply.Appended> first = ids.stream().map(id -> commit(s, withId(s, id, "1"))).toList();
+            trimAll(s, 20);
+            s.moveAndWait(s.d, s.e, s.nodes.get(5));
+            s.recover();
+            Machine leader = s.leader(members(s));
+
+            s.world.archive.set(Fault.DOWN, 1);
+            ids.forEach(id -> Stage.assertRefused(s.ask(leader, withId(s, id, "1")), ErrorCode.UNAVAILABLE));
+            // Neither a greater id nor a version needs the archive.
+            assertEquals(5, commit(s, withId(s, "fffffff", "1")).version());
+            Request.Append late = s.newAppend(3, 10);
+            Stage.assertRefused(s.ask(leader, new Request.Append(late.key(), late.tenant(), late.stream(), 3,
+                    List.of(Event.json("a much greater id", "", "1")))), ErrorCode.VERSION_CONFLICT);
+
+            s.world.archive.heal();
+            for (int i = 0; i < ids.size(); i++) {
+                assertEquals(new Reply.Appended(i + 1, first.get(i).token(), 0),
+                        s.ask(leader, withId(s, ids.get(i), "1")));
+                Stage.assertRefused(s.ask(leader, withId(s, ids.get(i), "2")), ErrorCode.ID_CONFLICT);
+            }
+            assertEquals(6, commit(s, withId(s, "5", "1")).version());
+        });
+    }
+
+    /** AWS SDK 6580 and SeaweedFS 8800: an upload's reply is lost, and two leaders upload at once. */
+    @Test
+    void lostRepliesAndTwoLeadersLeaveNoGapOrOverlap() {
+        play(s -> {
+            s.world.archive.set(Fault.LOST_REPLY, 0.1);
+            for (int round = 0; round < 4; round++) {
+                IntStream.range(0, 10).forEach(_ -> commit(s, s.newAppend()));
+                Machine leader = s.leader(members(s));
+                s.isolate(leader);
+                s.commit(members(s).stream().filter(member -> !member.equals(leader)).toList(), s.newAppend());
+                s.run(3 * SECOND);
+                s.network.heal();
+                s.recover();
+            }
+            s.world.archive.heal();
+            trimAll(s, 1);
+            List<Hash> certified = s.world.history.log(0).stream().map(fact -> fact.entry.body())
+                    .flatMap(
+                            body -> Stream.ofNullable(body instanceof ControlEntry control ? control.archived() : null))
+                    .map(certificate -> certificate.statement().base()).distinct().toList();
+            List<Hash> chain = new ArrayList<>();
+            ArchiveAudit.verify(new ShardObjects(s.world.archive, s.world.cluster(), 0), certified.getLast(),
+                    (_, _) -> true, base -> chain.addFirst(base.digest()));
+            assertEquals(certified, chain);
+        });
+    }
+
+    /** No checkpoint can be made then, so the certificate must be proof enough. */
+    @Test
+    void aMemberThatIsPastHelpFromTheLogStillMakesAMajority() {
+        play(s -> {
+            Machine leader = s.leader(members(s));
+            List<Machine> others = members(s).stream().filter(member -> !member.equals(leader)).toList();
+            Machine behind = others.getFirst();
+            s.isolate(behind);
+            IntStream.range(0, 30).forEach(_ -> s.commit(leader));
+            s.within(60 * SECOND, "the leader trims", () -> trimmed(leader) > s.last(behind).index());
+            others.getLast().kill();
+            s.network.heal();
+            s.within(30 * SECOND, "it starts from a base", () -> trimmed(behind) >= trimmed(leader));
+            s.commit(leader, behind);
+        });
+    }
+
+    /** Then neither the certificate nor a checkpoint can prove a base, so the entries come out of the archive. */
+    @Test
+    void aMemberThatNoBaseCanBeProvedToGetsItsEntriesFromTheArchive() {
+        play(s -> {
+            Machine leader = s.leader(members(s));
+            List<Machine> others = members(s).stream().filter(member -> !member.equals(leader)).toList();
+            Machine behind = others.getFirst();
+            s.isolate(behind);
+            IntStream.range(0, 300).forEach(_ -> s.commit(leader));
+            s.within(60 * SECOND, "the leader trims", () -> trimmed(leader) > s.last(behind).index() + 300);
+            Stage.Dam offers = s.dam(Message.BaseOffer.class, behind);
+            s.network.heal();
+            others.getLast().kill();
+            s.operator.order(Change.RemoveNode.byForce(others.getLast().node));
+            s.within(60 * SECOND, "it catches up", () -> s.last(behind).index() > 300);
+            offers.remove();
+        });
+    }
+
+    @Test
+    void aCertificateOfRetiredKeysNeedsANewCheckpoint() {
+        play(s -> {
+            trimAll(s, 10);
+            ArchiveCertificate old = s.replica(s.a).log().archived();
+            s.rotate(s.a, s.b, s.c);
+            s.recover();
+            Machine leader = s.leader(members(s));
+            Machine emptied = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            s.assertRejected(Rejection.RETIRED_KEY, leader.signer(), emptied, new Message.BaseOffer(0, old));
+            s.dam(Message.CertifySeal.class, s.a, s.b, s.c);
+            emptied.wipe();
+            emptied.start();
+            s.recover();
+            assertEquals(11, s.read(emptied, null).events().size());
+        });
+    }
+
+    @Test
+    void damagedHeadsAreFetchedAgain() {
+        play(s -> {
+            trimAll(s, 10);
+            s.run(3 * SECOND);
+            s.b.kill();
+            s.b.disk.names().stream().filter(name -> name.startsWith("heads-"))
+                    .forEach(name -> s.b.disk.flipBit(name, 5, 1));
+            s.b.start();
+            s.recover();
+            s.run(3 * SECOND);
+            s.world.archive.set(Fault.DOWN, 1);
+            Reply streams = s.ask(s.b, new Request.Streams(s.newAppend().key(), Stage.TENANT, 0, "", "", 10));
+            assertEquals(List.of(new StreamHead(Stage.STREAM, 11)), ((Reply.Streams) streams).streams());
+        });
+    }
+}
