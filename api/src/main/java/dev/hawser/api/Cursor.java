@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #text()}.
  */
 public final class Cursor {
+    /** In a request for a feed, stands for the last committed entry. A node of an earlier release only echoes it. */
+    public static final long END = WireReader.MAX_NUMBER - 1;
+
     /** Has no fingerprints, and keeps the stream's name out of the text. */
     private static final int FORMAT_1 = 1;
     private static final int FORMAT = 2;
@@ -97,6 +101,15 @@ public final class Cursor {
         }
     }
 
+    /** As {@link #decode}, for a tenant's position, which may also be that of a reader of all tenants. */
+    public static @Nullable Cursor decodePosition(String text, Feed likely) {
+        Cursor cursor = decode(text, likely);
+        if (cursor == null && likely.stream() != null) {
+            cursor = decode(text, new Feed(likely.cluster(), likely.tenant(), null));
+        }
+        return cursor != null ? cursor : decode(text, new Feed(likely.cluster(), null, null));
+    }
+
     private static Cursor read(WireReader in, Feed expected) {
         int format = in.u8();
         WireReader.require(format == FORMAT || format == FORMAT_1, "unknown format");
@@ -121,6 +134,10 @@ public final class Cursor {
         return feed;
     }
 
+    public int width() {
+        return places.length;
+    }
+
     public boolean isOfSameFeed(Cursor other) {
         return feed.equals(other.feed) && places.length == other.places.length;
     }
@@ -136,6 +153,12 @@ public final class Cursor {
 
     public void moveTo(Place place) {
         places[place.slot] = place;
+    }
+
+    /** In the chosen slots, moves on to where another cursor of the same feed is, if that is further. */
+    public void catchUp(Cursor other, IntPredicate slots) {
+        Arrays.stream(other.places).filter(place -> places[place.slot].isBefore(place) && slots.test(place.slot))
+                .forEach(this::moveTo);
     }
 
     public int turn() {

@@ -25,13 +25,26 @@ public final class FeedBatch {
 
     /** Resumes after this batch. */
     public String cursor() {
+        return end().text();
+    }
+
+    /** Whether the reader has moved past any of its tenants' events, be they of other types. */
+    boolean isProgress() {
+        return !events.isEmpty() || slices.stream().anyMatch(Slice::filtered);
+    }
+
+    Cursor end() {
         Cursor cursor = start.copy();
         slices.forEach(slice -> cursor.moveTo(slice.end()));
-        return cursor.text();
+        return cursor;
     }
 
     /** Resumes after {@code events().get(position)}, even in the middle of an append. */
     public String cursorAfter(int position) {
+        return after(position).text();
+    }
+
+    Cursor after(int position) {
         int left = Objects.checkIndex(position, events.size());
         Cursor cursor = start.copy();
         for (Slice slice : slices) {
@@ -42,7 +55,7 @@ public final class FeedBatch {
             cursor.moveTo(slice.end());
             left -= slice.events().size();
         }
-        return cursor.text();
+        return cursor;
     }
 
     /** Whether more events may be waiting. A page without more holds all that was committed when it was asked for. */

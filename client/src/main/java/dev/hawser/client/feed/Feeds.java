@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,57 @@ public final class Feeds {
         return result;
     }
 
+    /** A cursor past every event that was committed before this call, and before every one appended after it. */
+    public String end(FeedScope scope) {
+        scheduler.requireMayBlock();
+        return await(endAsync(scope));
+    }
+
+    public CompletableFuture<String> endAsync(FeedScope scope) {
+        return handOver(shardsOf(scope).thenComposeAsync(
+                shards -> new Survey(shards, parse(null, scope, shards.width()), scheduler).end(), scheduler));
+    }
+
+    /** What a null cursor stands for, as one that can be saved. */
+    public String beginning(FeedScope scope) {
+        scheduler.requireMayBlock();
+        return parse(null, scope, await(shardsOf(scope)).width()).text();
+    }
+
+    /** How far a reader with this cursor is behind. It reads the events to count them. */
+    public Lag lag(FeedScope scope, @Nullable String cursor) {
+        scheduler.requireMayBlock();
+        FeedShards shards = await(shardsOf(scope));
+        return await(new Survey(shards, parse(cursor, scope, shards.width()), scheduler).lag(slot -> true, Lag.MOST));
+    }
+
+    /** Becomes a worker of a group that shares a tenant's whole feed. Close the result. */
+    public Worker join(String tenant, String group) {
+        return join(Group.of(tenant, group));
+    }
+
+    public Worker join(Group group) {
+        return resume(group, null).start();
+    }
+
+    /** Goes on as the worker that gave this {@link Worker#ticket}, or with null as a new one. It writes nothing yet. */
+    public Worker resume(Group group, @Nullable String ticket) {
+        Worker worker = worker(group, System::currentTimeMillis);
+        return ticket == null ? worker : worker.resume(ticket);
+    }
+
+    Worker worker(Group group, LongSupplier clock) {
+        scheduler.requireMayBlock();
+        return new Worker(group, this, await(shardsOf(group.scope())), scheduler, clock);
+    }
+
+    /** The feed that a cursor in one of the tenant's positions is for, or null if it is none's. */
+    @Nullable
+    FeedScope scopeOf(String tenant, String cursor) {
+        Cursor read = Cursor.decodePosition(cursor, new Cursor.Feed(cluster, tenant, null));
+        return read == null ? null : new FeedScope(read.feed().tenant(), read.feed().stream());
+    }
+
     /** A cursor for the feed of this event's stream, just before the append that wrote it. */
     public String cursorAtAppend(StoredEvent event) {
         Cursor cursor = parse(null, FeedScope.ofStream(event.tenant(), event.stream()), 1);
@@ -150,10 +202,10 @@ public final class Feeds {
 
     /** The named positions kept in this tenant's part of the log. */
     public Positions positions(String tenant) {
-        return new Positions(sender, key, tenant, scheduler, unsettledSaves);
+        return new Positions(this, sender, key, tenant, scheduler, unsettledSaves);
     }
 
-    private Cursor parse(@Nullable String text, FeedScope scope, int width) {
+    Cursor parse(@Nullable String text, FeedScope scope, int width) {
         Cursor start = Cursor.start(new Cursor.Feed(cluster, scope.tenant(), scope.stream()), width);
         Cursor cursor = text == null ? start : Cursor.decode(text, start.feed());
         if (cursor == null || !cursor.isOfSameFeed(start)) {

@@ -182,7 +182,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private void advance(int slot, Reply.FeedPage page, boolean wasFetch) {
-        Slice slice = Slice.of(fetched.place(slot), page);
+        Slice slice = Slice.of(fetched.place(slot), page, shards.scope());
         fetched.moveTo(slice.end());
         if (!slice.events().isEmpty()) {
             deliveredCurrentAt = currentAt();

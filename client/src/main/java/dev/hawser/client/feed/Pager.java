@@ -1,6 +1,7 @@
 package dev.hawser.client.feed;
 
 import dev.hawser.api.Cursor;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Fills one page from a feed's shards, a few at a time and in turn, each with an equal share of the room left.
@@ -42,15 +45,19 @@ final class Pager {
     private long bytes;
 
     Pager(FeedShards shards, Cursor start, int limit, Executor executor) {
+        this(shards, start, limit, executor, slot -> true);
+    }
+
+    /** Reads only some of the feed's slots, at least one. */
+    Pager(FeedShards shards, Cursor start, int limit, Executor executor, IntPredicate reads) {
         this.shards = shards;
         this.start = start;
         this.reached = start.copy();
         this.limit = limit;
         this.executor = executor;
         turnIsOver = start.pagesInTurn() >= shards.width() / SHARDS_A_PAGE;
-        for (int i = 0; i < shards.width(); i++) {
-            waiting.add((start.turn() + i) % shards.width());
-        }
+        IntStream.range(0, shards.width()).map(i -> (start.turn() + i) % shards.width()).filter(reads)
+                .forEach(waiting::add);
     }
 
     CompletableFuture<FeedBatch> fill() {
@@ -60,7 +67,8 @@ final class Pager {
             return ask(wave, 0);
         }
         int wave = current.isEmpty() ? beginTurns(FeedShards.WINDOW) : Math.min(current.size(), FeedShards.WINDOW);
-        return ask(wave, (limit - count + wave - 1) / wave);
+        // Any number of the events fetched may be of other types.
+        return ask(wave, shards.scope().types().isEmpty() ? (limit - count + wave - 1) / wave : Limits.PAGE_EVENTS);
     }
 
     private int beginTurns(int most) {
@@ -89,7 +97,7 @@ final class Pager {
             int slot = current.remove();
             Reply reply = replies.get(i).join();
             if (!(reply instanceof Reply.Failure failure)) {
-                take(Slice.of(reached.place(slot), (Reply.FeedPage) reply).first(limit - count));
+                take(Slice.of(reached.place(slot), (Reply.FeedPage) reply, shards.scope()).first(limit - count));
             } else if (fetched) {
                 trouble = failure;
                 waiting.add(slot);

@@ -8,12 +8,16 @@ import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Scheduler;
+import dev.hawser.client.StreamList;
+import dev.hawser.client.VersionConflictException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,18 +36,40 @@ public final class Positions {
      */
     public record Saved(@Nullable String cursor, long version) {}
 
+    /**
+     * A position, and how its readers fare.
+     *
+     * @param scope the feed that it is for, or null if it holds no cursor of this cluster
+     * @param workers for a group, how many shards each worker holds. A dead one stays until events wait for it.
+     * @param lag null if this credential cannot read the feed, or the feed refuses the cursor
+     */
+    public record Status(String name, String cursor, long version, @Nullable FeedScope scope, List<Integer> workers,
+            @Nullable Lag lag) {}
+
+    /**
+     * Some of a tenant's positions, by name.
+     *
+     * @param next what to pass as {@code after} for the next page, or null if this is the last
+     */
+    public record Page(List<Status> positions, @Nullable String next) {}
+
+    /** What a name holds, with its group's workers. */
+    record Held(Saved saved, Roster roster) {}
+
     record Name(String tenant, String name) {}
 
     /** A save that may or may not have been written. */
     record Unsettled(String cursor, long expectedVersion, String eventId) {}
 
     private final Map<Name, Unsettled> unsettled;
+    private final Feeds feeds;
     private final Feeds.Sender sender;
     private final String key;
     private final String tenant;
     private final Scheduler scheduler;
 
-    Positions(Feeds.Sender sender, String key, String tenant, Scheduler scheduler, Map<Name, Unsettled> unsettled) {
+    Positions(Feeds feeds, Feeds.Sender sender, String key, String tenant, Scheduler scheduler, Map<Name, Unsettled> unsettled) {
+        this.feeds = feeds;
         this.unsettled = unsettled;
         this.scheduler = scheduler;
         this.sender = sender;
@@ -57,12 +83,76 @@ public final class Positions {
     }
 
     public CompletableFuture<Saved> loadAsync(String name) {
+        return read(name).thenApply(Held::saved);
+    }
+
+    CompletableFuture<Held> read(String name) {
         return sender.send(new Request.Read(key, tenant, stream(name), 0, 1, true, null)).thenApply(reply -> {
             List<StoredEvent> newest = Feeds.expect(Reply.Page.class, reply).events();
-            return newest.isEmpty()
-                    ? new Saved(null, 0)
-                    : new Saved(newest.get(0).event().text(), newest.get(0).version());
+            if (newest.isEmpty()) {
+                return new Held(new Saved(null, 0), Roster.NONE);
+            }
+            Event event = newest.get(0).event();
+            return new Held(new Saved(event.data().length == 0 ? null : event.text(), newest.get(0).version()),
+                    Roster.decode(event.metadata()));
         });
+    }
+
+    /** Up to {@code limit} positions whose names follow {@code after}. Deleted ones leave a page short. */
+    public Page list(@Nullable String after, int limit) {
+        scheduler.requireMayBlock();
+        StreamList streams = Feeds.await(StreamList.fetch(sender::send, key, tenant, Limits.POSITION_PREFIX,
+                after == null ? null : stream(after), limit));
+        return new Page(streams.streams().stream().map(head -> status(nameOf(head.name()))).filter(Objects::nonNull)
+                .toList(), streams.next() == null ? null : nameOf(streams.next()));
+    }
+
+    /** Null if there is no such position. */
+    public @Nullable Status status(String name) {
+        scheduler.requireMayBlock();
+        Held held = Feeds.await(read(name));
+        String cursor = held.saved.cursor;
+        if (cursor == null) {
+            return null;
+        }
+        FeedScope scope = feeds.scopeOf(tenant, cursor);
+        return new Status(name, cursor, held.saved.version, scope, held.roster.loads(),
+                scope == null ? null : lagOrNull(scope, cursor));
+    }
+
+    private @Nullable Lag lagOrNull(FeedScope scope, String cursor) {
+        try {
+            return feeds.lag(scope, cursor);
+        } catch (HawserException refusal) {
+            if (refusal.code().isPassing()) {
+                throw refusal;
+            }
+            return null;
+        }
+    }
+
+    /** Frees the name, and stops its group's workers. Returns false if it held nothing. */
+    public boolean delete(String name) {
+        return replace(name, cursor -> cursor == null ? null : "") != null;
+    }
+
+    /** Puts the position at a cursor, wherever it is now. Its group's workers go on from there. */
+    public Saved reset(String name, String cursor) {
+        requireCursor(cursor);
+        return Objects.requireNonNull(replace(name, old -> cursor));
+    }
+
+    /** Saves over whatever others save meanwhile, unless the change gives null. */
+    private @Nullable Saved replace(String name, UnaryOperator<@Nullable String> change) {
+        while (true) {
+            Saved old = load(name);
+            String text = change.apply(old.cursor);
+            try {
+                return text == null ? null : settle(write(name, text, Roster.NONE, old.version));
+            } catch (VersionConflictException someoneWasFirst) {
+                // Each conflict is another's progress.
+            }
+        }
     }
 
     /** Moves the position on. A cursor behind the saved one, as a stale reader's is, gets a version conflict. */
@@ -76,35 +166,54 @@ public final class Positions {
      */
     public Saved save(String name, String cursor, long expectedVersion) {
         scheduler.requireMayBlock();
+        return settle(saveAsync(name, cursor, expectedVersion));
+    }
+
+    static Saved settle(CompletableFuture<Saved> save) {
         try {
             // Not interruptible: the deadline ends the wait, and says truly whether anything may have been written.
-            return saveAsync(name, cursor, expectedVersion).join();
+            return save.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof HawserException refusal ? refusal : e;
         }
     }
 
     public CompletableFuture<Saved> saveAsync(String name, String cursor, long expectedVersion) {
+        requireCursor(cursor);
+        return write(name, cursor, Roster.NONE, expectedVersion);
+    }
+
+    private static void requireCursor(String cursor) {
         if (!cursor.matches("[A-Za-z0-9_-]+")) {
             throw HawserException
                     .of(Reply.Failure.of(ErrorCode.BAD_TOKEN, "this is not a cursor that a feed returned"));
         }
+    }
+
+    /** An empty cursor deletes. */
+    CompletableFuture<Saved> write(String name, String cursor, Roster roster, long expectedVersion) {
         // An id made from the arguments would also let two readers that save the same cursor both pass the fence.
         Name position = new Name(tenant, name);
         Unsettled last = unsettled.get(position);
-        boolean isRetry = last != null && last.cursor.equals(cursor) && last.expectedVersion == expectedVersion
+        // Workers read the position after a failure, and may then write another roster beside the same cursor.
+        boolean repeatable = roster.equals(Roster.NONE);
+        boolean isRetry = repeatable && last != null && last.cursor.equals(cursor) && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);
-        Event event = Event.binary(last != null && isRetry ? last.eventId : UUID.randomUUID().toString(),
-                Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII));
+        Event event = new Event(last != null && isRetry ? last.eventId : UUID.randomUUID().toString(),
+                Limits.POSITION_TYPE, false, cursor.getBytes(StandardCharsets.US_ASCII), roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {
-                    if (reply instanceof Reply.Failure failure && expectedVersion != Request.Append.ANY_VERSION
+                    if (reply instanceof Reply.Failure failure && repeatable && expectedVersion != Request.Append.ANY_VERSION
                             && (failure.code() == ErrorCode.OUTCOME_UNKNOWN
                                     || (isRetry && failure.code().isPassing()))) {
                         unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));
                     }
                     return new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version());
                 });
+    }
+
+    private static String nameOf(String stream) {
+        return stream.substring(Limits.POSITION_PREFIX.length());
     }
 
     private static String stream(String name) {

@@ -13,38 +13,42 @@ import java.util.List;
  *
  * @param places for each event, the place just after it
  * @param end the place after the whole page, which may lie past other tenants' entries
+ * @param filtered whether events of other types were passed
  */
-record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more) {
-    /** Drops what the reader at {@code from} has seen, and saved positions, or saving one would itself be news. */
-    static Slice of(Cursor.Place from, Reply.FeedPage page) {
+record Slice(List<StoredEvent> events, List<Cursor.Place> places, Cursor.Place end, boolean more, boolean filtered) {
+    /** Drops what the reader at {@code from} has seen, and what the feed does not carry. */
+    static Slice of(Cursor.Place from, Reply.FeedPage page, FeedScope scope) {
         List<StoredEvent> all = page.events();
         List<StoredEvent> events = new ArrayList<>(all.size());
         List<Cursor.Place> places = new ArrayList<>(all.size());
         int rank = 0;
+        boolean filtered = false;
         for (int i = 0; i < all.size(); i++) {
             StoredEvent event = all.get(i);
             rank = i > 0 && all.get(i - 1).index() == event.index() ? rank + 1 : 1;
             boolean seen = event.index() == from.after() + 1 && rank <= from.skip();
-            if (!seen && !event.stream().startsWith(Limits.RESERVED_PREFIX)) {
+            if (!seen && scope.carries(event)) {
                 boolean endsEntry = i + 1 == all.size() || all.get(i + 1).index() != event.index();
                 events.add(event);
                 Anchor entry = page.anchorAt(event.index());
                 places.add(endsEntry
                         ? Cursor.Place.after(from.slot(), entry)
                         : Cursor.Place.within(from.slot(), entry, rank));
+            } else if (!seen) {
+                filtered |= !event.stream().startsWith(Limits.RESERVED_PREFIX);
             }
         }
         // A page that ends before the entry that the reader is inside must not move it back.
         Cursor.Place end = page.through() >= from.seen().index()
                 ? Cursor.Place.after(from.slot(), page.anchorAt(page.through()))
                 : from;
-        return new Slice(events, places, end, page.more());
+        return new Slice(events, places, end, page.more(), filtered);
     }
 
     /** At most {@code count} events, which must be one or more. */
     Slice first(int count) {
         return count >= events.size()
                 ? this
-                : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true);
+                : new Slice(events.subList(0, count), places.subList(0, count), places.get(count - 1), true, filtered);
     }
 }

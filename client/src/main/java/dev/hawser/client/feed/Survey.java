@@ -1,0 +1,97 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
+import dev.hawser.client.HawserException;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks once at what lies beyond a cursor, and keeps no event. */
+final class Survey {
+    private static final int ENDS_AT_ONCE = 256;
+    private static final long MOST_BYTES = 32 << 20;
+
+    private final FeedShards shards;
+    private final Cursor cursor;
+    private final Executor executor;
+    private final ArrayDeque<Cursor.Place> due = new ArrayDeque<>();
+    private long events;
+    private long bytes;
+    private @Nullable Instant oldest;
+
+    Survey(FeedShards shards, Cursor cursor, Executor executor) {
+        this.shards = shards;
+        this.cursor = cursor;
+        this.executor = executor;
+    }
+
+    /** Moves the cursor to the end of every shard. */
+    CompletableFuture<String> end() {
+        return endFrom(0).thenApply(done -> cursor.text());
+    }
+
+    private CompletableFuture<Void> endFrom(int first) {
+        int end = Math.min(shards.width(), first + ENDS_AT_ONCE);
+        CompletableFuture<Void> window = CompletableFuture
+                .allOf(IntStream.range(first, end).mapToObj(this::endOf).toArray(CompletableFuture<?>[]::new));
+        return end == shards.width() ? window : window.thenComposeAsync(done -> endFrom(end), executor);
+    }
+
+    private CompletableFuture<Void> endOf(int slot) {
+        return shards.sender().send(new Request.Feed(shards.key(), shards.scope().tenant(), shards.scope().stream(),
+                shards.ids().get(slot), Cursor.END, 0, 0, Anchor.START)).thenAccept(reply -> {
+                    Reply.FeedPage page = Feeds.expect(Reply.FeedPage.class, reply);
+                    if (page.through() == Cursor.END) {
+                        throw HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                                "a node of an earlier release cannot find the end of a feed; finish the upgrade"));
+                    }
+                    cursor.moveTo(Cursor.Place.after(slot, page.anchorAt(page.through())));
+                });
+    }
+
+    /** Counts about {@code most} events of some slots. The cursor moves on as far as it can without passing one. */
+    CompletableFuture<Lag> lag(IntPredicate slots, int most) {
+        IntStream.range(0, shards.width()).filter(slots).mapToObj(cursor::place).forEach(due::add);
+        return count(most);
+    }
+
+    private CompletableFuture<Lag> count(int most) {
+        if (due.isEmpty() || events >= most || (events > 0 && bytes >= MOST_BYTES)) {
+            return CompletableFuture.completedFuture(new Lag(events, !due.isEmpty(), oldest));
+        }
+        List<Cursor.Place> wave = due.stream().limit(FeedShards.WINDOW).toList();
+        // Even to find one event, many saved positions may have to be passed.
+        int limit = Math.min(Limits.PAGE_EVENTS, 100 + most);
+        List<CompletableFuture<Reply>> replies = wave.stream().map(from -> shards.ask(from, limit, 0)).toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)).thenComposeAsync(done -> {
+            replies.forEach(reply -> add(due.remove(), Feeds.expect(Reply.FeedPage.class, reply.join())));
+            return count(most);
+        }, executor);
+    }
+
+    private void add(Cursor.Place from, Reply.FeedPage page) {
+        Slice slice = Slice.of(from, page, shards.scope());
+        if (!slice.events().isEmpty()) {
+            Instant first = Instant.ofEpochMilli(slice.events().get(0).timeMillis());
+            oldest = oldest == null || first.isBefore(oldest) ? first : oldest;
+            events += slice.events().size();
+            bytes += StoredEvent.dataBytes(slice.events());
+        } else if (from.equals(cursor.place(from.slot()))) {
+            cursor.moveTo(slice.end());
+        }
+        if (slice.more()) {
+            due.add(slice.end());
+        }
+    }
+}
