@@ -37,6 +37,7 @@ import dev.hawser.cli.cluster.ClusterUpCommand;
 import dev.hawser.cli.cluster.NodeRunCommand;
 import dev.hawser.cli.events.AppendCommand;
 import dev.hawser.cli.events.ImportCommand;
+import dev.hawser.cli.events.PositionCommand;
 import dev.hawser.cli.events.ReadCommand;
 import dev.hawser.cli.events.StreamListCommand;
 import dev.hawser.cli.proofs.ExportCommand;
@@ -66,6 +67,7 @@ public final class Commands {
             "Run a cluster on this machine, prepare one for real machines, restore one, or finish an upgrade.",
             "node", "Run a node, or change the cluster's membership.",
             "stream", "Look at a tenant's streams.",
+            "position", "List, reset or delete a tenant's named positions and groups.",
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
             "keys", "Rotate or revoke keys, or recover from their theft.",
@@ -93,6 +95,9 @@ public final class Commands {
         routes.add(new Route("read", ReadCommand.class));
         routes.add(new Route("import", ImportCommand.class));
         routes.add(new Route("stream list", StreamListCommand.class));
+        routes.add(new Route("position list", PositionCommand.Listing.class));
+        routes.add(new Route("position reset", PositionCommand.Reset.class));
+        routes.add(new Route("position delete", PositionCommand.Delete.class));
 
         // Administration
         routes.add(new Route("status", StatusCommand.class));

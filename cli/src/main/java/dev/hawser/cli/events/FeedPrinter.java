@@ -11,6 +11,7 @@ import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
+import dev.hawser.client.feed.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a feed for {@code read}: what is there now, or all that follows too. */
@@ -37,16 +39,17 @@ final class FeedPrinter {
     private final Feeds feeds;
     private final FeedScope scope;
     private final EventPrinter printer;
-    private final @Nullable PositionSaver position;
+    private final @Nullable Bookmark position;
     /** Null also when no position depends on what its reader takes. */
     private final @Nullable OutputPipe pipe;
     private int singlesLeft = SINGLE_EVENTS;
     private long left;
+    private boolean troubled;
     /** Held from printing events until the position knows of them, so that a stop comes before or after both. */
     private final ReentrantLock delivering = new ReentrantLock(true);
 
     FeedPrinter(Terminal terminal, Feeds feeds, FeedScope scope, EventPrinter printer, long limit,
-            @Nullable PositionSaver position) throws IOException {
+            @Nullable Bookmark position) throws IOException {
         this.terminal = terminal;
         this.feeds = feeds;
         this.scope = scope;
@@ -91,7 +94,7 @@ final class FeedPrinter {
 
     private void printBatches(@Nullable String cursor, long from) {
         try (Follower follower = feeds.follow(scope, cursor)) {
-            for (boolean troubled = false; left > 0;) {
+            while (left > 0) {
                 FeedBatch batch = follower.next(BEAT);
                 List<StoredEvent> events = batch.events();
                 int first = (int) events.stream().takeWhile(event -> event.version() < from).count();
@@ -100,12 +103,33 @@ final class FeedPrinter {
                 deliver(batch, first, end, (at, to) -> printer.printLines(events.subList(at, to),
                         i -> scope.tenant() != null || at + i == end - 1 ? batch.cursorAfter(at + i) : null));
                 left -= end - first;
-                String trouble = trouble(follower);
-                if (troubled != (trouble != null)) {
-                    troubled = trouble != null;
-                    terminal.note(trouble == null ? "following again" : "retrying: " + Terminal.printable(trouble));
+                note(trouble(follower));
+            }
+        }
+    }
+
+    /** Prints a worker's share, a line for each event, until it has none and {@code finished} says so. */
+    void work(Worker worker, Duration wait, BooleanSupplier finished) {
+        saving(() -> {
+            while (left > 0) {
+                FeedBatch batch = worker.next(wait);
+                List<StoredEvent> events = batch.events();
+                int end = (int) Math.min(left, events.size());
+                deliver(batch, 0, end, (at, to) -> printer.printLines(events.subList(at, to), _ -> null));
+                left -= end;
+                Reply.Failure trouble = worker.trouble();
+                note(trouble == null ? null : trouble.message());
+                if (events.isEmpty() && finished.getAsBoolean()) {
+                    break;
                 }
             }
+        });
+    }
+
+    private void note(@Nullable String trouble) {
+        if (troubled != (trouble != null)) {
+            troubled = trouble != null;
+            terminal.note(trouble == null ? "following again" : "retrying: " + Terminal.printable(trouble));
         }
     }
 
@@ -122,7 +146,7 @@ final class FeedPrinter {
 
     /** However the printing ends, short of a kill, what it has delivered is saved. */
     private void saving(Runnable printing) {
-        PositionSaver saver = position;
+        Bookmark saver = position;
         if (saver == null) {
             printing.run();
             return;
@@ -141,7 +165,7 @@ final class FeedPrinter {
     }
 
     /** The lock is kept, so that nothing is printed after the last save. A reader that has stalled is not waited for. */
-    private void stop(PositionSaver saver) {
+    private void stop(Bookmark saver) {
         try {
             var _ = delivering.tryLock(BEAT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
@@ -150,7 +174,7 @@ final class FeedPrinter {
         finishOrNote(saver);
     }
 
-    private void finishOrNote(PositionSaver saver) {
+    private void finishOrNote(Bookmark saver) {
         try {
             saver.finish();
         } catch (CliException | HawserException failure) {
@@ -181,7 +205,7 @@ final class FeedPrinter {
                 }
                 if (pipe == null || to == at + 1) {
                     singlesLeft = Math.max(0, singlesLeft - 1);
-                    position.delivered(batch.cursorAfter(to - 1));
+                    position.delivered(batch, to - 1);
                 }
             } finally {
                 delivering.unlock();

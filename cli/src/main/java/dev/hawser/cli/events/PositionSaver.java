@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.VersionConflictException;
+import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.Positions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The position that one {@code read} moves on, for as long as no other reader has. Saves go on beside the reading, so
  * that an outage of the position's shard holds up no other.
  */
-final class PositionSaver {
+final class PositionSaver implements Bookmark {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private record Save(String cursor, CompletableFuture<Positions.Saved> result) {}
@@ -45,18 +46,23 @@ final class PositionSaver {
         return start;
     }
 
-    /** The events before this cursor have left the process. */
-    synchronized void delivered(String cursor) {
+    @Override
+    public void delivered(FeedBatch batch, int event) {
+        delivered(batch.cursorAfter(event));
+    }
+
+    @Override
+    public synchronized void delivered(String cursor) {
         unsaved = cursor;
     }
 
-    /** Why the last save failed, if it did. */
-    synchronized Reply.@Nullable Failure trouble() {
+    @Override
+    public synchronized Reply.@Nullable Failure trouble() {
         return trouble;
     }
 
-    /** Moves the saving on, and never waits. */
-    synchronized void proceed() {
+    @Override
+    public synchronized void proceed() {
         if (underWay != null && underWay.result.isDone()) {
             settle(underWay);
         }
@@ -65,8 +71,8 @@ final class PositionSaver {
         }
     }
 
-    /** Saves all that was delivered, or throws. Only the first call does anything. */
-    synchronized void finish() {
+    @Override
+    public synchronized void finish() {
         if (finished) {
             return;
         }

@@ -10,11 +10,16 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Group;
+import dev.hawser.client.feed.Worker;
 import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,7 +34,7 @@ public final class ReadCommand extends HawserCommand {
     @Nullable
     String stream;
 
-    @Option(names = "--all-tenants", description = "Read every tenant. With --position, TENANT is where that is kept.")
+    @Option(names = "--all-tenants", description = "Read every tenant. With --position or --group, TENANT is where that is kept.")
     boolean allTenants;
 
     @Option(names = "--token", paramLabel = "T", description = "A commit token: see that append, or something later.")
@@ -50,6 +55,19 @@ public final class ReadCommand extends HawserCommand {
     @Option(names = "--position", paramLabel = "NAME", description = "Resume from this named position, and move it on.")
     @Nullable
     String position;
+
+    @Option(names = "--group", paramLabel = "NAME", description = "Share the feed's shards with the other workers of this position.")
+    @Nullable
+    String group;
+
+    @Option(names = "--patience", paramLabel = "SECONDS", description = "How long a group lets an event wait for this worker (default: 4).")
+    long patience = Group.PATIENCE.toSeconds();
+
+    @Option(names = "--start", paramLabel = "WHERE", description = "With no cursor or saved position: beginning (default) or end.")
+    String where = "beginning";
+
+    @Option(names = "--type", paramLabel = "TYPE", description = "Only events of this type. Repeat it for more.")
+    List<String> types = new ArrayList<>();
 
     @Option(names = "--accept-loss", description = "If a restore lost the cursor's or position's place, go on from the cut.")
     boolean acceptLoss;
@@ -80,8 +98,10 @@ public final class ReadCommand extends HawserCommand {
         if (raw && json()) {
             throw CliException.usage("choose one of --raw and --json");
         }
-        if (allTenants && (stream != null || token != null || tenant.isEmpty() != (position == null))) {
-            throw CliException.usage("--all-tenants takes no STREAM or --token, and a TENANT only with --position");
+        if (allTenants
+                && (stream != null || token != null || tenant.isEmpty() != (position == null && group == null))) {
+            throw CliException
+                    .usage("--all-tenants takes no STREAM or --token, and a TENANT only with --position or --group");
         }
         if (!allTenants && tenant.isEmpty()) {
             throw CliException.usage("name a TENANT, or pass --all-tenants");
@@ -90,9 +110,17 @@ public final class ReadCommand extends HawserCommand {
         if (acceptLoss && !resumes) {
             throw CliException.usage("--accept-loss goes with --cursor or --position");
         }
-        boolean asFeed = stream == null || follow || resumes;
+        requireRange("--patience", patience, Group.LEAST_PATIENCE.toSeconds(), Group.MOST_PATIENCE.toSeconds());
+        if (group != null && (resumes || from() > 0)) {
+            throw CliException.usage("--group takes none of --from, --cursor and --position");
+        }
+        if (from() > 0 && (isEnd(where) || (!types.isEmpty() && !follow))) {
+            throw CliException.usage("--from takes no --start end, and --type only with --follow");
+        }
+        boolean asFeed = stream == null || follow || resumes || group != null || isEnd(where) || !types.isEmpty();
         if (asFeed && backward) {
-            throw CliException.usage("--backward takes a stream, and none of --follow, --cursor and --position");
+            throw CliException.usage(
+                    "--backward takes a stream, and none of --follow, --cursor, --position, --group, --start and --type");
         }
         if (from() > 0 && stream == null) {
             throw CliException
@@ -114,7 +142,14 @@ public final class ReadCommand extends HawserCommand {
     private void readFeed(HawserClient client, EventPrinter printer) throws IOException {
         Feeds feeds = Feeds.of(client);
         PositionSaver saver = position == null ? null : new PositionSaver(feeds.positions(tenant), position);
+        FeedScope scope = new FeedScope(allTenants ? null : tenant, stream, Set.copyOf(types));
         String start = saver == null ? cursor : saver.cursor();
+        if (start == null && isEnd(where) && group == null) {
+            start = feeds.end(scope);
+            if (saver != null) {
+                saver.delivered(start);
+            }
+        }
         if (!allTenants) {
             // This read checks the token. For a stream it also finds where to start, which spares scanning up to there.
             List<StoredEvent> nearest = client.read(tenant, stream == null ? Limits.RESERVED_PREFIX : stream,
@@ -123,7 +158,11 @@ public final class ReadCommand extends HawserCommand {
                 start = feeds.cursorAtAppend(nearest.getFirst());
             }
         }
-        FeedScope scope = new FeedScope(allTenants ? null : tenant, stream);
+        if (group != null) {
+            work(feeds, new Group(tenant, group, scope, isEnd(where), Limits.PAGE_EVENTS, Duration.ofSeconds(patience)),
+                    printer);
+            return;
+        }
         if (acceptLoss && start != null) {
             start = feeds.acceptLoss(scope, start);
             if (saver != null && !start.equals(saver.cursor())) {
@@ -136,6 +175,28 @@ public final class ReadCommand extends HawserCommand {
         } else {
             feed.printExisting(start);
         }
+    }
+
+    /** Without {@code --follow} it ends when the group has saved what was there, be it by taking over. */
+    private void work(Feeds feeds, Group shared, EventPrinter printer) throws IOException {
+        Instant began = Instant.now();
+        Worker worker = feeds.join(shared);
+        new FeedPrinter(terminal(), feeds, shared.scope(), printer, limit, new WorkerBookmark(worker))
+                .work(worker, Duration.ofMillis(follow ? 1000 : 50), () -> {
+                    if (follow || !worker.save()) {
+                        return false;
+                    }
+                    Instant oldest = feeds.lag(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor())
+                            .oldest();
+                    return oldest == null || oldest.isAfter(began);
+                });
+    }
+
+    static boolean isEnd(String start) {
+        if (!start.equals("beginning") && !start.equals("end")) {
+            throw CliException.usage("--start is beginning or end");
+        }
+        return start.equals("end");
     }
 
     /** With {@code --json}, all pages make one object, as HTTP would give it. */

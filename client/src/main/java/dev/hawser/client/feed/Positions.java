@@ -68,7 +68,8 @@ public final class Positions {
     private final String tenant;
     private final Scheduler scheduler;
 
-    Positions(Feeds feeds, Feeds.Sender sender, String key, String tenant, Scheduler scheduler, Map<Name, Unsettled> unsettled) {
+    Positions(Feeds feeds, Feeds.Sender sender, String key, String tenant, Scheduler scheduler,
+            Map<Name, Unsettled> unsettled) {
         this.feeds = feeds;
         this.unsettled = unsettled;
         this.scheduler = scheduler;
@@ -142,6 +143,13 @@ public final class Positions {
         return Objects.requireNonNull(replace(name, old -> cursor));
     }
 
+    /** Puts the position at the beginning or the end of its feed. Returns null if the name holds nothing. */
+    public @Nullable Saved reset(String name, boolean toEnd) {
+        String cursor = load(name).cursor;
+        FeedScope scope = cursor == null ? null : feeds.scopeOf(tenant, cursor);
+        return scope == null ? null : reset(name, toEnd ? feeds.end(scope) : feeds.beginning(scope));
+    }
+
     /** Saves over whatever others save meanwhile, unless the change gives null. */
     private @Nullable Saved replace(String name, UnaryOperator<@Nullable String> change) {
         while (true) {
@@ -197,13 +205,15 @@ public final class Positions {
         Unsettled last = unsettled.get(position);
         // Workers read the position after a failure, and may then write another roster beside the same cursor.
         boolean repeatable = roster.equals(Roster.NONE);
-        boolean isRetry = repeatable && last != null && last.cursor.equals(cursor) && last.expectedVersion == expectedVersion
+        boolean isRetry = repeatable && last != null && last.cursor.equals(cursor)
+                && last.expectedVersion == expectedVersion
                 && unsettled.remove(position, last);
         Event event = new Event(last != null && isRetry ? last.eventId : UUID.randomUUID().toString(),
-                Limits.POSITION_TYPE, false, cursor.getBytes(StandardCharsets.US_ASCII), roster.encode());
+                Limits.POSITION_TYPE, cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
                 .thenApply(reply -> {
-                    if (reply instanceof Reply.Failure failure && repeatable && expectedVersion != Request.Append.ANY_VERSION
+                    if (reply instanceof Reply.Failure failure && repeatable
+                            && expectedVersion != Request.Append.ANY_VERSION
                             && (failure.code() == ErrorCode.OUTCOME_UNKNOWN
                                     || (isRetry && failure.code().isPassing()))) {
                         unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));

@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -90,7 +89,7 @@ record Roster(long founded, int types, long lastEviction, List<Member> members, 
         List<Long> next = new ArrayList<>(owners);
         int from = takers.indexOf(giver);
         for (int slot = next.lastIndexOf(giver); from >= 0 && slot >= 0; slot = next.lastIndexOf(giver)) {
-            int to = loads.indexOf(Collections.min(loads, Comparator.naturalOrder()));
+            int to = loads.indexOf(Collections.min(loads));
             if (loads.get(from) - loads.get(to) < 2) {
                 break;
             }

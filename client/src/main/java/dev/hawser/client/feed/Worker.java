@@ -276,7 +276,7 @@ public final class Worker implements AutoCloseable {
         if (text == null && founded != 0) {
             throw refusal(ErrorCode.VERSION_CONFLICT, "the group's position was deleted, so this worker stops");
         }
-        if (!held.roster().members().isEmpty() && held.roster().types() != types()) {
+        if (!held.roster().members().isEmpty() && !held.roster().has(id) && held.roster().types() != types()) {
             throw refusal(ErrorCode.BAD_REQUEST, "this group's workers read other types; stop them first, or if they"
                     + " are dead, reset the position to its own cursor");
         }

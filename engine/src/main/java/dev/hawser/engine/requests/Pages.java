@@ -1,6 +1,7 @@
 package dev.hawser.engine.requests;
 
 import dev.hawser.api.Anchor;
+import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -193,8 +194,9 @@ public final class Pages {
     }
 
     /** With a limit of 0 it stops before the first event, and says that there is more. */
-    Reply feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long after, PendingRead pending) {
+    Reply feed(HostedShard shard, Request.Feed feed, @Nullable Tenant tenant, long asked, PendingRead pending) {
         long committed = shard.committed();
+        long after = asked == Cursor.END ? committed : asked;
         long end = Math.min(committed, after + FEED_SCAN_ENTRIES);
         List<StoredEvent> events = new ArrayList<>();
         long bytes = 0;

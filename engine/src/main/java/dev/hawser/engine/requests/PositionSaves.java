@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * whose credential cannot read the position.
  */
 final class PositionSaves {
+    private static final String DELETED = "";
+
     private PositionSaves() {}
 
     static boolean isSave(UnsequencedAppend unsequenced) {
@@ -27,18 +29,23 @@ final class PositionSaves {
     static Reply.@Nullable Failure refusal(Loop loop, History history, int shard, PendingAppend save, long version) {
         UnsequencedAppend unsequenced = save.unsequenced;
         String cluster = loop.cluster().toString();
-        Cursor next = decode(unsequenced.events().getFirst().text(),
+        // Only a caller who has seen what the position holds can name its version.
+        boolean deliberate = save.expectedVersion != Request.Append.ANY_VERSION;
+        String text = unsequenced.events().getFirst().text();
+        if (text.equals(DELETED) && deliberate) {
+            return null;
+        }
+        Cursor next = Cursor.decodePosition(text,
                 new Cursor.Feed(cluster, unsequenced.tenant(), null));
         if (next == null) {
             return badToken("this is not a cursor of this tenant's feed, of one of its streams or of all tenants;"
                     + " save one that the feed has just returned");
         }
-        if (version == 0) {
+        String old = version == 0 ? DELETED : savedText(history, shard, unsequenced, version);
+        if (old.equals(DELETED)) {
             return null;
         }
-        // Only a caller who has seen what the position holds can name its version.
-        boolean deliberate = save.expectedVersion != Request.Append.ANY_VERSION;
-        Cursor saved = decode(savedText(history, shard, unsequenced, version),
+        Cursor saved = Cursor.decodePosition(old,
                 new Cursor.Feed(cluster, unsequenced.tenant(), next.feed().stream()));
         if (saved == null ? !deliberate : !saved.isOfSameFeed(next)) {
             return badToken("this position holds a cursor of another feed; give each feed's position its own name");
@@ -48,15 +55,6 @@ final class PositionSaves {
                     + " reader may be using it; to rewind it, give the expected version " + version, 0, version);
         }
         return null;
-    }
-
-    /** A tenant may also keep the position of a reader of all tenants. */
-    private static @Nullable Cursor decode(String text, Cursor.Feed likely) {
-        Cursor cursor = Cursor.decode(text, likely);
-        if (cursor == null && likely.stream() != null) {
-            cursor = Cursor.decode(text, new Cursor.Feed(likely.cluster(), likely.tenant(), null));
-        }
-        return cursor != null ? cursor : Cursor.decode(text, new Cursor.Feed(likely.cluster(), null, null));
     }
 
     private static String savedText(History history, int shard, UnsequencedAppend unsequenced, long version) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A feed as server-sent events. Each message's id is the cursor after it. */
 final class EventStream implements Response.Chunks {
@@ -67,8 +68,10 @@ final class EventStream implements Response.Chunks {
         return Stream.of(text(": reconnect: "), refusal.body(), text("\n\n")).flatMap(List::stream).toList();
     }
 
-    Response response() {
-        return new Response(200, TYPE, text(": following\n\n"), Map.of("x-accel-buffering", "no"), this);
+    /** @param end where a feed that began at its end began, so that a reader who reconnects at once misses nothing */
+    Response response(@Nullable String end) {
+        return new Response(200, TYPE, text(": following\n" + (end == null ? "" : "id: " + end + "\n") + "\n"),
+                Map.of("x-accel-buffering", "no"), this);
     }
 
     @Override

@@ -1,24 +1,19 @@
 package dev.hawser.node.http;
 
-import dev.hawser.api.Request;
 import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
-import dev.hawser.client.feed.Positions;
 import dev.hawser.client.feed.ReadAhead;
 import dev.hawser.pools.Resource;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds, as pages or as server-sent events, and their named positions. */
+/** Feeds, as pages or as server-sent events. */
 final class FeedEndpoints {
-    private static final List<String> POSITION_FIELDS = List.of("cursor", "expected_version");
-
     private final Backend backend;
     private final Feeds.Sender sender;
     private final HttpLimits limits;
@@ -41,47 +36,13 @@ final class FeedEndpoints {
         return serve(call, FeedScope.ofStream(call.tenant(), call.name("stream name", 4)));
     }
 
-    CompletableFuture<Response> loadPosition(HttpCall call) {
-        Positions positions = feeds(call).positions(call.tenant());
-        call.target().allow();
-        return positions.loadAsync(call.name("position name", 4)).thenApplyAsync(FeedEndpoints::position, call.loop());
-    }
-
-    CompletableFuture<Response> savePosition(HttpCall call) {
-        Positions positions = feeds(call).positions(call.tenant());
-        call.target().allow();
-        record Save(String cursor, long expectedVersion) {}
-        Save save = BodyReader.read(call.body(), body -> {
-            String cursor = null;
-            long expected = Request.Append.ANY_VERSION;
-            BodyReader.Fields fields = body.object("the body", POSITION_FIELDS);
-            for (String field = fields.next(); field != null; field = fields.next()) {
-                if (field.equals("cursor")) {
-                    cursor = body.string(field);
-                } else {
-                    expected = body.version(field);
-                }
-            }
-            if (cursor == null) {
-                throw body.refuse("the body needs cursor, a string that a feed returned");
-            }
-            return new Save(cursor, expected);
-        });
-        return positions.saveAsync(call.name("position name", 4), save.cursor(), save.expectedVersion())
-                .thenApplyAsync(FeedEndpoints::position, call.loop());
-    }
-
-    private Feeds feeds(HttpCall call) {
-        return new Feeds(request -> backend.send(request).thenApply(call::keep), call.key(), backend.cluster(),
-                call.loop());
-    }
-
-    private CompletableFuture<Response> serve(HttpCall call, FeedScope scope) {
+    private CompletableFuture<Response> serve(HttpCall call, FeedScope whole) {
+        FeedScope scope = whole.withTypes(call.target().types().toArray(String[]::new));
         String key = call.key();
-        call.target().allow("cursor", "limit", "accept_loss");
+        call.target().allow("cursor", "limit", "accept_loss", "start", "type");
         int limit = call.target().limit();
         String cursor = call.target().text("cursor");
-        FeedLease lease = new FeedLease(sender, call.reservation());
+        FeedLease lease = new FeedLease(sender, call.reservation(), scope);
         Executor bulk = backend.bulk(call.reservation().payer());
         // A new one looks up the feed's shards, and so checks the key, before it takes any page that was read ahead.
         Feeds feeds = new Feeds(lease, key, backend.cluster(), bulk);
@@ -95,10 +56,10 @@ final class FeedEndpoints {
         CompletableFuture<Response> opened;
         try {
             call.reserve(Resource.STREAMS, 1);
-            opened = from(call, feeds, scope, lastSeen.isEmpty() ? cursor : lastSeen,
-                    start -> feeds.followAsync(scope, start))
-                    .thenApply(
-                            follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk).response());
+            String known = lastSeen.isEmpty() ? cursor : lastSeen;
+            opened = from(call, feeds, scope, known, start -> feeds.followAsync(scope, start).thenApply(
+                    follower -> new EventStream(follower, lease, scope, limits.heartbeat(), bulk)
+                            .response(known == null ? start : null)));
         } catch (Problem refusal) {
             opened = CompletableFuture.failedFuture(refusal);
         }
@@ -108,13 +69,17 @@ final class FeedEndpoints {
     /** Reads from the cursor, or from the cut if a restore lost its place and the caller accepts that. */
     private static <T> CompletableFuture<T> from(HttpCall call, Feeds feeds, FeedScope scope, @Nullable String cursor,
             Function<@Nullable String, CompletableFuture<T>> read) {
-        String accept = Objects.requireNonNullElse(call.target().text("accept_loss"), "false");
-        if (!accept.equals("true") && !accept.equals("false")) {
-            throw Problem.badRequest("accept_loss is true or false, not " + Problem.quote(accept));
+        boolean acceptsLoss = call.target().choice("accept_loss", "false", "true");
+        if (startsAtEnd(call) && cursor == null) {
+            return feeds.endAsync(scope).thenCompose(read);
         }
-        return cursor == null || accept.equals("false")
-                ? read.apply(cursor)
-                : feeds.acceptLossAsync(scope, cursor).thenCompose(read);
+        return cursor != null && acceptsLoss
+                ? feeds.acceptLossAsync(scope, cursor).thenCompose(read)
+                : read.apply(cursor);
+    }
+
+    static boolean startsAtEnd(HttpCall call) {
+        return call.target().choice("start", "beginning", "end");
     }
 
     static List<ByteBuffer> page(FeedBatch batch, EventJson.Breaks breaks) {
@@ -122,12 +87,5 @@ final class FeedEndpoints {
             json.writeStringField("cursor", batch.cursor());
             json.writeBooleanField("more", batch.more());
         });
-    }
-
-    private static Response position(Positions.Saved saved) {
-        return Response.json(200, JsonWriting.object(256, json -> {
-            json.writeStringField("cursor", saved.cursor());
-            json.writeNumberField("version", saved.version());
-        }));
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.node.http;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Reservation;
@@ -17,10 +18,12 @@ final class FeedLease implements Feeds.Sender {
 
     private final Feeds.Sender sender;
     private final Reservation reservation;
+    private final FeedScope scope;
     private long fetched;
     private long sending;
 
-    FeedLease(Feeds.Sender sender, Reservation reservation) {
+    FeedLease(Feeds.Sender sender, Reservation reservation, FeedScope scope) {
+        this.scope = scope;
         this.sender = sender;
         this.reservation = reservation;
     }
@@ -52,9 +55,9 @@ final class FeedLease implements Feeds.Sender {
     }
 
     private boolean admit(Reply.FeedPage page) {
-        long bytes = HttpLimits.COPIES * Footprint.of(page.events());
+        long bytes = HttpLimits.COPIES * Footprint.of(page.events().stream().filter(scope::carries).toList());
         synchronized (this) {
-            // An empty page is not kept.
+            // Events that the feed does not carry are not kept.
             boolean fits = bytes == 0 || reservation.resize(Resource.BYTES, fetched + sending + bytes);
             fetched += fits ? bytes : 0;
             return fits;

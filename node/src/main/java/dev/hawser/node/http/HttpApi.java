@@ -49,6 +49,8 @@ final class HttpApi {
         lobby = new Lobby(pools, refused);
         ReadAhead ahead = new ReadAhead(pools.get(Resource.BYTES).capacity() / READ_AHEAD_PART);
         FeedEndpoints feeds = new FeedEndpoints(backend, limits, ahead);
+        PositionEndpoints positions = new PositionEndpoints(backend);
+        GroupEndpoints groups = new GroupEndpoints(backend, ahead);
         StreamEndpoints streams = new StreamEndpoints(backend, ahead);
         endpoints.add("POST", STREAM + "/events", streams::append)
                 .add("GET", STREAM + "/events", streams::read)
@@ -57,8 +59,13 @@ final class HttpApi {
                 .add("GET", STREAM + "/feed", feeds::ofStream)
                 .add("GET", TENANT + "/feed", feeds::ofTenant)
                 .add("GET", "/v1/feed", feeds::ofAllTenants)
-                .add("GET", TENANT + "/positions/{name}", feeds::loadPosition)
-                .add("PUT", TENANT + "/positions/{name}", feeds::savePosition)
+                .add("GET", TENANT + "/positions/{name}", positions::load)
+                .add("PUT", TENANT + "/positions/{name}", positions::save)
+                .add("DELETE", TENANT + "/positions/{name}", positions::delete)
+                .add("POST", TENANT + "/positions/{name}/reset", positions::reset)
+                .add("GET", TENANT + "/positions", positions::list)
+                .add("POST", TENANT + "/groups/{name}/next", groups::next)
+                .add("POST", TENANT + "/groups/{name}/leave", groups::leave)
                 .add("GET", "/healthz", call -> CompletableFuture.completedFuture(Response.text("alive\n")));
     }
 
@@ -91,7 +98,8 @@ final class HttpApi {
     }
 
     static boolean writes(HttpRequest request) {
-        return request.method().equals(HttpMethod.POST) || request.method().equals(HttpMethod.PUT);
+        return request.method().equals(HttpMethod.POST) || request.method().equals(HttpMethod.PUT)
+                || request.method().equals(HttpMethod.DELETE);
     }
 
     Payer connectionPayer(HttpRequest request) {

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. */
-record Target(List<String> path, Map<String, String> query) {
+/** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. Only {@code type} may repeat. */
+record Target(List<String> path, Map<String, String> query, List<String> types) {
     /** Keeps every number inside what the wire format carries. */
     static final int MAX_DIGITS = 18;
 
@@ -27,7 +27,8 @@ record Target(List<String> path, Map<String, String> query) {
         for (String segment : local.substring(1, mark < 0 ? local.length() : mark).split("/", -1)) {
             path.add(decode(segment.replace("+", "%2B")));
         }
-        return new Target(path, mark < 0 ? Map.of() : parseQuery(local.substring(mark + 1)));
+        List<String> types = new ArrayList<>();
+        return new Target(path, mark < 0 ? Map.of() : parseQuery(local.substring(mark + 1), types), types);
     }
 
     /** Refuses other parameters, because a misspelt cursor or token would silently change the answer. */
@@ -60,17 +61,30 @@ record Target(List<String> path, Map<String, String> query) {
         return Long.parseLong(value);
     }
 
+    /** Whether a parameter has the second of its two values, the first of which is its default. */
+    boolean choice(String name, String usual, String other) {
+        String value = text(name);
+        if (value != null && !value.equals(usual) && !value.equals(other)) {
+            throw Problem.badRequest(name + " is " + other + " or " + usual + ", not " + Problem.quote(value));
+        }
+        return other.equals(value);
+    }
+
     /** The page size. A larger one than the limit gets a full page, and the reply says where to go on. */
     int limit() {
         return (int) Math.min(number("limit", 1, 100), Limits.PAGE_EVENTS);
     }
 
-    private static Map<String, String> parseQuery(String text) {
+    private static Map<String, String> parseQuery(String text, List<String> types) {
         Map<String, String> query = new HashMap<>();
         for (String pair : text.split("&", -1)) {
             String[] parts = pair.split("=", 2);
             String name = decode(parts[0]);
-            if (!pair.isEmpty() && query.put(name, parts.length == 2 ? decode(parts[1]) : "") != null) {
+            String value = parts.length == 2 ? decode(parts[1]) : "";
+            if (name.equals("type") && !value.isEmpty()) {
+                types.add(value);
+            }
+            if (!pair.isEmpty() && query.put(name, value) != null && !name.equals("type")) {
                 throw Problem.badRequest("the query parameter " + Problem.quote(name) + " is given twice");
             }
         }

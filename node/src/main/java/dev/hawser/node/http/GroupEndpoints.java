@@ -1,0 +1,91 @@
+package dev.hawser.node.http;
+
+import dev.hawser.api.Reply;
+import dev.hawser.client.feed.FeedBatch;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Group;
+import dev.hawser.client.feed.ReadAhead;
+import dev.hawser.client.feed.Worker;
+import dev.hawser.pools.Resource;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A group's workers. A worker carries all its state in a ticket, so any node can serve its next request. */
+final class GroupEndpoints {
+    private static final int WAIT_SECONDS = 5;
+    private static final int LONGEST_WAIT_SECONDS = 30;
+
+    private final Backend backend;
+    private final Feeds.Sender sender;
+
+    GroupEndpoints(Backend backend, ReadAhead ahead) {
+        this.backend = backend;
+        sender = ahead.over(backend::send);
+    }
+
+    CompletableFuture<Response> next(HttpCall call) {
+        Duration wait = Duration
+                .ofSeconds(Math.min(call.target().number("wait", 0, WAIT_SECONDS), LONGEST_WAIT_SECONDS));
+        return as(call, worker -> {
+            boolean kept = worker.save();
+            FeedBatch batch = worker.next(wait);
+            Reply.Failure trouble = worker.trouble();
+            return Response.page(EventJson.page(batch.events(), true, EventJson.Breaks.KEPT, json -> {
+                json.writeStringField("ticket", worker.ticket());
+                json.writeBooleanField("fenced", !kept);
+                int[] shards = worker.shards().stream().mapToInt(shard -> shard).toArray();
+                json.writeFieldName("shards");
+                json.writeArray(shards, 0, shards.length);
+                json.writeStringField("trouble", trouble == null ? null : trouble.message());
+            }));
+        });
+    }
+
+    CompletableFuture<Response> leave(HttpCall call) {
+        return as(call, worker -> {
+            worker.close();
+            return Response.json(200, JsonWriting.object(16, json -> {}));
+        });
+    }
+
+    private CompletableFuture<Response> as(HttpCall call, Function<Worker, Response> work) {
+        String key = call.key();
+        Group group = group(call);
+        String ticket = ticket(call);
+        call.reserve(Resource.STREAMS, 1);
+        Feeds feeds = new Feeds(new FeedLease(sender, call.reservation(), group.scope()), key, backend.cluster(),
+                backend.bulk(call.reservation().payer()));
+        return PositionEndpoints.blocking(() -> work.apply(feeds.resume(group, ticket)));
+    }
+
+    private static Group group(HttpCall call) {
+        Target target = call.target();
+        target.allow("start", "type", "stream", "all_tenants", "limit", "wait", "patience");
+        try {
+            FeedScope scope = new FeedScope(target.choice("all_tenants", "false", "true") ? null : call.tenant(),
+                    target.text("stream"), Set.copyOf(target.types()));
+            return new Group(call.tenant(), call.name("group name", 4), scope, FeedEndpoints.startsAtEnd(call),
+                    target.limit(), Duration.ofSeconds(target.number("patience", 0, Group.PATIENCE.toSeconds())));
+        } catch (IllegalArgumentException outOfRange) {
+            throw Problem.badRequest(String.valueOf(outOfRange.getMessage()));
+        }
+    }
+
+    /** A null or empty one is none, as it is in a script's first turn round a loop. */
+    private static @Nullable String ticket(HttpCall call) {
+        String ticket = call.body().length == 0 ? "" : BodyReader.read(call.body(), body -> {
+            String text = "";
+            BodyReader.Fields fields = body.object("the body", List.of("ticket"));
+            for (String field = fields.next(); field != null; field = fields.next()) {
+                text = body.isNull() ? "" : body.string(field);
+            }
+            return text;
+        });
+        return ticket.isEmpty() ? null : ticket;
+    }
+}

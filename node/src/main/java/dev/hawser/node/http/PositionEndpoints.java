@@ -1,0 +1,143 @@
+package dev.hawser.node.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.hawser.api.Request;
+import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.Lag;
+import dev.hawser.client.feed.Positions;
+import dev.hawser.pools.Resource;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Named positions. What takes many requests blocks, on a virtual thread. */
+public final class PositionEndpoints {
+    private static final List<String> POSITION_FIELDS = List.of("cursor", "expected_version");
+
+    private final Backend backend;
+
+    PositionEndpoints(Backend backend) {
+        this.backend = backend;
+    }
+
+    CompletableFuture<Response> list(HttpCall call) {
+        call.target().allow("after", "limit");
+        call.reserve(Resource.BULK_READS, 1);
+        // The events that are counted are not kept.
+        Positions positions = new Feeds(backend::send, call.key(), backend.cluster(),
+                backend.bulk(call.reservation().payer())).positions(call.tenant());
+        return blocking(() -> {
+            Positions.Page page = positions.list(call.target().text("after"), call.target().limit());
+            byte[] body = listing(page);
+            call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * body.length);
+            return Response.json(200, body);
+        });
+    }
+
+    CompletableFuture<Response> delete(HttpCall call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow();
+        return blocking(() -> {
+            boolean deleted = positions.delete(call.name("position name", 4));
+            return Response.json(200, JsonWriting.object(32, json -> json.writeBooleanField("deleted", deleted)));
+        });
+    }
+
+    CompletableFuture<Response> reset(HttpCall call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow("start", "cursor");
+        String name = call.name("position name", 4);
+        String cursor = call.target().text("cursor");
+        if ((cursor == null) == (call.target().text("start") == null)) {
+            throw Problem.badRequest("give one of start=beginning, start=end and cursor");
+        }
+        return blocking(() -> {
+            Positions.Saved saved = cursor == null
+                    ? positions.reset(name, FeedEndpoints.startsAtEnd(call))
+                    : positions.reset(name, cursor);
+            if (saved == null) {
+                throw new Problem(404, "not_found", "there is no such position");
+            }
+            return position(saved);
+        });
+    }
+
+    static CompletableFuture<Response> blocking(Supplier<Response> work) {
+        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+    }
+
+    /** As JSON, which the command prints too. */
+    public static byte[] listing(Positions.Page page) {
+        return JsonWriting.object(256 * (page.positions().size() + 1), json -> {
+            json.writeArrayFieldStart("positions");
+            for (Positions.Status status : page.positions()) {
+                write(json, status);
+            }
+            json.writeEndArray();
+            json.writeStringField("next", page.next());
+        });
+    }
+
+    private static void write(JsonGenerator json, Positions.Status status) throws IOException {
+        FeedScope scope = status.scope();
+        Lag lag = status.lag();
+        json.writeStartObject();
+        json.writeStringField("name", status.name());
+        json.writeStringField("cursor", status.cursor());
+        json.writeNumberField("version", status.version());
+        json.writeStringField("stream", scope == null ? null : scope.stream());
+        json.writeBooleanField("all_tenants", scope != null && scope.tenant() == null);
+        json.writeObjectField("lag", lag == null ? null : lag.events());
+        json.writeBooleanField("lag_capped", lag != null && lag.more());
+        json.writeStringField("oldest_unread", lag == null ? null : Objects.toString(lag.oldest(), null));
+        json.writeFieldName("workers");
+        json.writeArray(status.workers().stream().mapToInt(load -> load).toArray(), 0, status.workers().size());
+        json.writeEndObject();
+    }
+
+    CompletableFuture<Response> load(HttpCall call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow();
+        return positions.loadAsync(call.name("position name", 4)).thenApplyAsync(PositionEndpoints::position,
+                call.loop());
+    }
+
+    CompletableFuture<Response> save(HttpCall call) {
+        Positions positions = feeds(call).positions(call.tenant());
+        call.target().allow();
+        record Save(String cursor, long expectedVersion) {}
+        Save save = BodyReader.read(call.body(), body -> {
+            String cursor = null;
+            long expected = Request.Append.ANY_VERSION;
+            BodyReader.Fields fields = body.object("the body", POSITION_FIELDS);
+            for (String field = fields.next(); field != null; field = fields.next()) {
+                if (field.equals("cursor")) {
+                    cursor = body.string(field);
+                } else {
+                    expected = body.version(field);
+                }
+            }
+            if (cursor == null) {
+                throw body.refuse("the body needs cursor, a string that a feed returned");
+            }
+            return new Save(cursor, expected);
+        });
+        return positions.saveAsync(call.name("position name", 4), save.cursor(), save.expectedVersion())
+                .thenApplyAsync(PositionEndpoints::position, call.loop());
+    }
+
+    private Feeds feeds(HttpCall call) {
+        return new Feeds(request -> backend.send(request).thenApply(call::keep), call.key(), backend.cluster(),
+                call.loop());
+    }
+
+    private static Response position(Positions.Saved saved) {
+        return Response.json(200, JsonWriting.object(256, json -> {
+            json.writeStringField("cursor", saved.cursor());
+            json.writeNumberField("version", saved.version());
+        }));
+    }
+}
