@@ -79,6 +79,27 @@ class ReadFeedTest {
     }
 
     @Test
+    void aGroupIsAPositionThatCanBeListedResetAndDeleted() throws IOException {
+        hawser(0, "tenant", "create", "shared", "--shards", "4");
+        client.append("shared", "a", List.of(event(1), event(2), Event.json("other", "Other", "3")));
+        assertEquals("3", hawser(0, "read", "shared", "a", "--raw", "--type", "Other"));
+        assertEquals("", hawser(0, "read", "shared", "--raw", "--position", "late", "--start", "end"));
+        assertEquals("1", hawser(0, "read", "shared", "--raw", "--group", "g", "--follow", "--limit", "1"));
+        client.append("shared", "a", List.of(event(4)));
+        JsonNode listed = Json.MAPPER.readTree(hawser(0, "position", "list", "shared", "--json"));
+        assertEquals(List.of("g", "late"), listed.findValuesAsText("name"));
+        assertEquals(List.of("3", "1"), listed.findValuesAsText("lag"));
+        assertEquals("234", hawser(0, "read", "shared", "--raw", "--group", "g"));
+        assertEquals("4", hawser(0, "read", "shared", "--raw", "--position", "late", "--start", "end"));
+
+        hawser(0, "position", "reset", "shared", "g", "--start", "beginning");
+        assertEquals("1234", hawser(0, "read", "shared", "--raw", "--group", "g"));
+        hawser(0, "position", "delete", "shared", "g");
+        assertEquals(2, hawser(0, "position", "list", "shared").lines().count());
+        assertEquals("1234", hawser(0, "read", "shared", "a", "--raw", "--position", "g"));
+    }
+
+    @Test
     void allTenantsAreReadFromACursorOrAPosition() throws IOException {
         hawser(0, "tenant", "create", "one");
         hawser(0, "tenant", "create", "two");

@@ -72,6 +72,58 @@ class ResumeTest {
         assertEquals(20, cluster.get(1, key, "/v1/tenants/copied/feed?cursor=" + early).json().get("events").size());
     }
 
+    @Test
+    void aFeedStartsAtItsEndAndKeepsToItsTypes() {
+        String key = cluster.tenant("typed", 2);
+        String feed = "/v1/tenants/typed/feed";
+        append("typed", 3);
+        String end = cursor(key, feed + "?start=end");
+        cluster.post(1, key, "/v1/tenants/typed/streams/s/events", """
+                {"events": [{"type": "A", "data": 1}, {"type": "B", "data": 2}, {"type": "C", "data": 3},
+                            {"type": "A", "data": 4}]}""");
+        assertEquals(List.of("1", "2", "3", "4"),
+                cluster.get(2, key, feed + "?start=end&cursor=" + end).json().findValuesAsText("data"));
+        assertEquals(List.of("1", "3", "4"),
+                cluster.get(2, key, feed + "?type=A&type=C").json().findValuesAsText("data"));
+        String afterB = cursor(key, feed + "?type=B&type=C&limit=1");
+        assertEquals(List.of("3", "4"), cluster.get(3, key, feed + "?cursor=" + afterB).json().findValuesAsText("data"));
+        assertEquals(400, cluster.get(1, key, feed + "?start=now").status());
+    }
+
+    @Test
+    void aWorkerGoesOnAtAnyNodeAndItsGroupIsListedResetAndDeleted() {
+        String key = cluster.tenant("shared", 2);
+        String tenant = "/v1/tenants/shared";
+        String next = tenant + "/groups/g/next?wait=0&limit=2";
+        append("shared", 3);
+        Answer first = cluster.post(1, key, next, "");
+        assertEquals(List.of("1", "2"), first.json().findValuesAsText("version"));
+        assertEquals(List.of("3"), cluster.get(2, key, tenant + "/positions").json().findValuesAsText("lag"));
+        Answer second = cluster.post(2, key, next, ticket(first));
+        assertEquals(List.of("3"), second.json().findValuesAsText("version"));
+        // As after a reply that was lost.
+        assertEquals(List.of("3"), cluster.post(3, key, next, ticket(first)).json().findValuesAsText("version"));
+        assertEquals(List.of("1"), cluster.get(2, key, tenant + "/positions").json().findValuesAsText("lag"));
+
+        assertEquals(200, cluster.post(1, key, tenant + "/positions/g/reset?start=beginning", "").status());
+        Answer fenced = cluster.post(1, key, next, ticket(second));
+        assertTrue(fenced.json().get("fenced").asBoolean());
+        assertEquals(List.of("1"), fenced.json().findValuesAsText("version"));
+        assertEquals(200, cluster.post(1, key, tenant + "/groups/g/leave", ticket(fenced)).status());
+        assertEquals("[]", cluster.get(2, key, tenant + "/positions").json().findValue("workers").toString());
+        assertEquals(400, cluster.post(1, key, next, "{\"ticket\": \"abc\"}").status());
+        assertEquals(403, cluster.post(1, cluster.key(Access.READ, "shared"), next, "").status());
+
+        assertEquals(200, cluster.send(cluster.request(1, key, tenant + "/positions/g").DELETE()).status());
+        assertEquals(0, cluster.get(2, key, tenant + "/positions").json().get("positions").size());
+        assertEquals(404, cluster.post(1, key, tenant + "/positions/g/reset?start=end", "").status());
+        assertEquals(0, cluster.post(1, key, next + "&start=end&stream=s", "").json().get("events").size());
+    }
+
+    private static String ticket(Answer batch) {
+        return "{\"ticket\": " + batch.json().get("ticket") + "}";
+    }
+
     private static void assertRefusedEverywhere(String key, String cursor) {
         String path = "/v1/tenants/copied/feed";
         assertEquals("400 bad_token", cluster.get(1, key, path + "?cursor=" + cursor).problem());
