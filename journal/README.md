@@ -25,6 +25,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Reading ahead for every reader](reading-ahead.md)
 - [Client routing and retries](client-routing-and-retries.md)
 - [Cursors that know their history, and positions that only move on](cursors-and-positions.md)
+- [Groups with no coordinator and no heartbeats](groups.md)
 - [The directory: signed orders and reports that carry their evidence](directory.md)
 - [Exactly once by id, however a retry is grouped](regrouped-retries.md)
 - [One idea of an event, of a CSV file, and of a page of a list](ordinary-input.md)

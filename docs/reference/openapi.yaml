@@ -92,6 +92,8 @@ paths:
         - $ref: '#/components/parameters/stream'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/accept_loss'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -111,6 +113,8 @@ paths:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/accept_loss'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -129,6 +133,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/accept_loss'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/type'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/lastEventId'
       responses:
@@ -172,6 +178,95 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Position'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: deletePosition
+      summary: Free a position's name, and stop its group's workers.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {type: object, required: [deleted], properties: {deleted: {type: boolean}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/positions/{name}/reset:
+    post:
+      operationId: resetPosition
+      summary: Put a position at start or at cursor, wherever it is now.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Position'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/positions:
+    get:
+      operationId: listPositions
+      summary: A tenant's positions and groups, with their lag.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/PositionList'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/groups/{name}/next:
+    post:
+      operationId: nextBatch
+      summary: Save the ticket's batch, and get this worker's next. With no ticket, join.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/wait'
+        - $ref: '#/components/parameters/patience'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/type'
+        - $ref: '#/components/parameters/onlyStream'
+        - $ref: '#/components/parameters/all_tenants'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Ticket'}
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Batch'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant}/groups/{name}/leave:
+    post:
+      operationId: leaveGroup
+      summary: Save the ticket's batch, and hand over this worker's shards.
+      parameters:
+        - $ref: '#/components/parameters/tenant'
+        - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/onlyStream'
+        - $ref: '#/components/parameters/all_tenants'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Ticket'}
+      responses:
+        '200':
+          description: Done.
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tenants:
     post:
@@ -353,6 +448,12 @@ components:
     token: {name: token, in: query, description: Without one the read is linearizable., schema: {type: string}}
     cursor: {name: cursor, in: query, description: Without one the feed starts at its first event., schema: {type: string}}
     accept_loss: {name: accept_loss, in: query, description: 'If a restore lost the cursor, go on from the cut.', schema: {type: boolean, default: false}}
+    start: {name: start, in: query, description: Where to begin with no cursor or saved position., schema: {type: string, enum: [beginning, end]}}
+    type: {name: type, in: query, description: Only events of these types., schema: {type: array, items: {type: string}}}
+    wait: {name: wait, in: query, description: Seconds to wait for an event. More than 30 counts as 30., schema: {type: integer, minimum: 0, default: 5}}
+    patience: {name: patience, in: query, description: Seconds that an event may wait for this worker., schema: {type: integer, minimum: 2, maximum: 3600, default: 4}}
+    onlyStream: {name: stream, in: query, description: Share this stream's feed., schema: {$ref: '#/components/schemas/Name'}}
+    all_tenants: {name: all_tenants, in: query, description: Share every tenant's feed., schema: {type: boolean, default: false}}
     lastEventId: {name: Last-Event-ID, in: header, description: 'For server-sent events, replaces cursor.', schema: {type: string}}
   responses:
     Problem:
@@ -450,6 +551,40 @@ components:
       properties:
         cursor: {type: [string, 'null']}
         version: {$ref: '#/components/schemas/Version'}
+    PositionList:
+      type: object
+      required: [positions, next]
+      properties:
+        positions:
+          type: array
+          items:
+            type: object
+            required: [name, cursor, version, stream, all_tenants, lag, lag_capped, oldest_unread, workers]
+            properties:
+              name: {$ref: '#/components/schemas/Name'}
+              cursor: {type: string}
+              version: {$ref: '#/components/schemas/Version'}
+              stream: {type: [string, 'null']}
+              all_tenants: {type: boolean}
+              lag: {type: [integer, 'null'], description: Events not passed. Null if the feed refuses the key or the cursor.}
+              lag_capped: {type: boolean, description: Whether the count stopped early.}
+              oldest_unread: {type: [string, 'null'], format: date-time}
+              workers: {type: array, items: {type: integer}, description: How many shards each worker holds.}
+        next: {type: [string, 'null'], description: What to pass as after. Null on the last page.}
+    Ticket:
+      type: object
+      additionalProperties: false
+      properties:
+        ticket: {type: [string, 'null']}
+    Batch:
+      type: object
+      required: [events, ticket, fenced, shards, trouble]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        ticket: {type: string, description: Send it once these events are handled.}
+        fenced: {type: boolean, description: Whether the batch before was not saved.}
+        shards: {type: array, items: {type: integer}}
+        trouble: {type: [string, 'null'], description: Why a shard could not be read.}
     NewTenant:
       type: object
       required: [name]

@@ -52,6 +52,8 @@ class JavaExamplesTest {
                                 %s
                                 client.append("acme", "account-7", List.of(Event.json(next, "Invoiced", "1")));
                             }
+                            running = true;
+                            %s
                         }
                         return seen;
                     }
@@ -62,8 +64,10 @@ class JavaExamplesTest {
 
     @Test
     void theyRunAndAFeedResumesFromItsPosition(@TempDir Path dir) throws Exception {
-        Object[] blocks = Stream.concat(blocks("using/java-client.md"), blocks("concepts/feeds.md")).toArray();
-        assertEquals(3, blocks.length, "each block needs a place in the program");
+        Object[] blocks = Stream
+                .of(blocks("using/java-client.md"), blocks("concepts/feeds.md"), blocks("concepts/groups.md"))
+                .flatMap(page -> page).toArray();
+        assertEquals(4, blocks.length, "each block needs a place in the program");
         try (var scratch = new ScratchCluster("examples", ClusterSpec.of(1, 1, Ports.freeBase(1)));
                 var loader = new URLClassLoader(new URL[]{dir.toUri().toURL()}, getClass().getClassLoader())) {
             scratch.cluster().up(_ -> {});
@@ -76,7 +80,8 @@ class JavaExamplesTest {
             assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, "--release", "17", "-proc:none",
                     "-cp", System.getProperty("java.class.path"), source.toString()));
             var examples = (Callable<?>) loader.loadClass("Examples").getConstructor().newInstance();
-            assertEquals(List.of("read inv-1", "mailed inv-1", "mailed inv-2"), examples.call());
+            assertEquals(List.of("read inv-1", "mailed inv-1", "mailed inv-2", "mailed inv-1", "mailed inv-2",
+                    "mailed inv-3"), examples.call());
         }
     }
 

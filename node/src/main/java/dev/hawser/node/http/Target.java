@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. Only {@code type} may repeat. */
+/** A request's path and query, decoded strictly: a name is exactly what the caller meant, or is refused. Only a type may repeat. */
 record Target(List<String> path, Map<String, String> query, List<String> types) {
     /** Keeps every number inside what the wire format carries. */
     static final int MAX_DIGITS = 18;

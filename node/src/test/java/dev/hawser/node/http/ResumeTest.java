@@ -86,7 +86,8 @@ class ResumeTest {
         assertEquals(List.of("1", "3", "4"),
                 cluster.get(2, key, feed + "?type=A&type=C").json().findValuesAsText("data"));
         String afterB = cursor(key, feed + "?type=B&type=C&limit=1");
-        assertEquals(List.of("3", "4"), cluster.get(3, key, feed + "?cursor=" + afterB).json().findValuesAsText("data"));
+        assertEquals(List.of("3", "4"),
+                cluster.get(3, key, feed + "?cursor=" + afterB).json().findValuesAsText("data"));
         assertEquals(400, cluster.get(1, key, feed + "?start=now").status());
     }
 
