@@ -281,6 +281,8 @@ public final class Worker implements AutoCloseable {
                     + " are dead, reset the position to its own cursor");
         }
         Cursor saved = parse(text == null && group.fromEnd() ? feeds.end(group.scope()) : text);
+        // A save whose outcome was unknown may have handed shards on.
+        fenced |= unsaved && held.roster().load(id) < roster.load(id);
         roster = held.roster();
         if (roster.founded() != founded || roster.has(id) != joined) {
             if (joined && !roster.has(id)) {

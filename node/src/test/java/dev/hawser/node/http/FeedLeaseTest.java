@@ -8,6 +8,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.client.feed.FeedScope;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
@@ -48,7 +49,7 @@ class FeedLeaseTest {
         FeedLease lease = new FeedLease(request -> {
             limits.add(((Request.Feed) request).limit());
             return CompletableFuture.completedFuture(new Reply.FeedPage(List.of(), 0, false));
-        }, reserve());
+        }, reserve(), FeedScope.ofAllTenants());
         Request request = new Request.Feed("key", "t", null, 0, 0, 500, 0);
         lease.send(request).join();
         assertTrue(fetch(lease(), MIB));
@@ -62,7 +63,7 @@ class FeedLeaseTest {
         return new FeedLease(request -> CompletableFuture.completedFuture(new Reply.FeedPage(List.of(
                 new StoredEvent("t", "s", 1, 1, 0,
                         Event.binary("id", "", new byte[(int) ((Request.Feed) request).after()]))),
-                1, false)), reserve());
+                1, false)), reserve(), FeedScope.ofAllTenants());
     }
 
     private Reservation reserve() {
