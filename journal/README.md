@@ -39,6 +39,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A leader that cannot serve](giving-way.md)
 - [HTTPS callers and retired certificates](https-revocation.md)
 - [A root that every HTTPS client can use](one-root-for-every-client.md)
+- [Moving nodes, and HTTPS in somebody else's network](moving-nodes.md)
 - [One rule for Ed25519](one-rule-for-signatures.md)
 - [Renewing a connection's keys](worn-keys.md)
 - [When a removal is complete](removal.md)
