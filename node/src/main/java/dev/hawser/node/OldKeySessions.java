@@ -19,7 +19,9 @@ final class OldKeySessions implements AutoCloseable {
     private static final int IDLE_TICK_MILLIS = 250;
     /** At twice this pace, the handshakes filled the slower cores of a busy cluster. */
     private static final int MOVING_TICK_MILLIS = 55;
-    private static final int MOST_MOVING_TICKS = 160;
+    /** The first ticks are slow ones: the links to peers are being replaced then, and the code for all this is cold. */
+    private static final int SLOW_TICKS = 6;
+    private static final int MOST_MOVING_TICKS = 135;
 
     private final ClientPort port;
     private final LongSupplier rank;
@@ -27,6 +29,7 @@ final class OldKeySessions implements AutoCloseable {
     private final EventLoop loop;
     private long rankAtSweep;
     private long sweptAt;
+    private int movingTicks;
     private volatile long movedTo;
     private volatile boolean closed;
 
@@ -60,7 +63,9 @@ final class OldKeySessions implements AutoCloseable {
         if (areMoving() && !port.closeSomeBelow(inUse, MOST_MOVING_TICKS)) {
             movedTo = inUse;
         }
-        var _ = loop.schedule(this::tick, areMoving() ? MOVING_TICK_MILLIS : IDLE_TICK_MILLIS, TimeUnit.MILLISECONDS);
+        movingTicks = areMoving() ? movingTicks + 1 : 0;
+        var _ = loop.schedule(this::tick, movingTicks > SLOW_TICKS ? MOVING_TICK_MILLIS : IDLE_TICK_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override
