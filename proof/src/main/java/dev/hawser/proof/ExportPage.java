@@ -12,6 +12,7 @@ import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +54,15 @@ public final class ExportPage {
      * @param batches gives the run that holds an index
      */
     public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last) {
+        return encode(batches, tenantId, first, last, () -> true);
+    }
+
+    /** The same, but it ends early, after one run at least, if there is no more time. */
+    public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last,
+            BooleanSupplier hasTime) {
         WireWriter out = new WireWriter(1 << 16).i64(0);
         long next = first;
-        while (next <= last && out.size() < BYTES) {
+        while (next <= last && out.size() < BYTES && (next == first || hasTime.getAsBoolean())) {
             for (Entry entry : batches.apply(next).entries()) {
                 if (entry.index() == next && next <= last && out.size() < BYTES) {
                     if (entry.body().owner().equals(tenantId)) {

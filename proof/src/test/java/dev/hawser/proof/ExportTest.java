@@ -162,6 +162,16 @@ class ExportTest {
     }
 
     @Test
+    void aPageEndsWhenItsTimeIsUpButIsNeverEmpty() {
+        List<Entry> small = IntStream.range(0, 5).mapToObj(i -> world.add(0,
+                world.eventBatch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[1])))).toList();
+        long first = small.getFirst().index();
+        byte[] page = ExportPage.encode(index -> new SealedBatch(List.of(small.get((int) (index - first))), null),
+                world.acme, first, first + 4, () -> false);
+        assertEquals(1, new ExportPage(world.cluster, page).count());
+    }
+
+    @Test
     void aPageEndsOnceItIsFull() {
         List<Entry> large = IntStream.range(0, 5).mapToObj(i -> world.add(0,
                 world.eventBatch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[400_000]))))

@@ -52,6 +52,8 @@ public final class ProofOperations {
     private static final int CHECKPOINT_SECONDS = 5;
     /** A page ends with the entry that takes it past 1 MiB, and is copied once. */
     private static final int PAGE_BYTES = 4 << 20;
+    /** Others' entries fill a page slowly, and a cold one can take seconds to read. A scan can rest only between pages. */
+    private static final long PAGE_NANOS = 100_000_000;
     /** JSON may spell a byte in six, and the text is copied twice on its way out. */
     private static final int RECEIPT_BYTES_PER_BYTE = 20;
 
@@ -180,8 +182,11 @@ public final class ProofOperations {
             throw refusal(ErrorCode.BEHIND, "this node does not hold that entry of shard " + shard);
         }
         Operations.reserveProof();
-        return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer,
-                history -> ExportPage.encode(index -> batch(history, shard, index), tenant.id(), first, last))));
+        return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
+            long began = System.nanoTime();
+            return ExportPage.encode(index -> batch(history, shard, index), tenant.id(), first, last,
+                    () -> System.nanoTime() - began < PAGE_NANOS);
+        })));
     }
 
     private static <T> T await(CompletableFuture<T> read) {
