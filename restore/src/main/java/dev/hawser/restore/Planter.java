@@ -1,11 +1,9 @@
 package dev.hawser.restore;
 
-import dev.hawser.archive.pages.PageCache;
-import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
-import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -13,6 +11,7 @@ import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreHost;
 import dev.hawser.storage.StoreSettings;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.impl.LogStore;
 import java.io.IOException;
@@ -20,11 +19,9 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 
-/** Writes a {@link Seed} to a store, with each shard's history from the archive. The store's work runs on this thread. */
+/** Writes a {@link Seed} to a store, with each shard's heads from the archive. The store's work runs on this thread. */
 final class Planter {
     private static final long BACKLOG_BYTES = 8 << 20;
-    /** Enough for the reader to fetch 4 MiB at a time. */
-    private static final long CACHE_BYTES = 32 << 20;
 
     private final Hash cluster;
     private final ObjectStore objects;
@@ -58,15 +55,15 @@ final class Planter {
         if (before == null) {
             store.save(shard, HardState.FOUNDING);
         }
-        if (replica.base() != null) {
-            Base base = replica.base().base();
-            PageReader pages = new PageReader(shard, new ShardObjects(objects, cluster, shard),
-                    new PageCache(CACHE_BYTES));
-            ArchivedLog log = new ArchivedLog(cluster, base, pages, pages);
-            while (next <= base.end().index()) {
-                long index = next;
-                next = commit(Fetch.patiently(() -> log.run(index)), store);
+        Cut.Certified certified = replica.base();
+        if (certified != null && next <= certified.base().end().index()) {
+            Base base = certified.base();
+            ShardObjects archived = new ShardObjects(objects, cluster, shard);
+            for (PageRef heads : base.kept()) {
+                store.trims().keep(shard, heads.object(), Fetch.patiently(() -> archived.page(heads)));
             }
+            store.rebase(new StoredBase(certified.certificate(), base, base.end()));
+            next = base.end().index() + 1;
         }
         for (SealedBatch batch : replica.log()) {
             next = batch.firstIndex() == next ? commit(batch, store) : next;

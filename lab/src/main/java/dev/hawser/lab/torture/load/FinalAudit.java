@@ -10,6 +10,7 @@ import dev.hawser.lab.torture.history.Item;
 import dev.hawser.lab.torture.history.Line;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Requires every stream to take a write, and reads all of it back, from the cluster and then from each replica. */
 final class FinalAudit {
@@ -37,18 +38,26 @@ final class FinalAudit {
         }
         write(account, last);
 
+        Reply.Page end = readFrom(account, 1);
+        if (end != null) {
+            for (int node : replicas) {
+                copy(account, node, end);
+            }
+        }
+    }
+
+    /** Returns the last page, or null if a read failed. */
+    Reply.@Nullable Page readFrom(Account account, long version) throws InterruptedException {
         Reply.Page page = null;
         do {
-            Request.Read read = account.read(page == null ? 1 : page.next(), Limits.PAGE_EVENTS, false,
+            Request.Read read = account.read(page == null ? version : page.next(), Limits.PAGE_EVENTS, false,
                     page == null ? null : page.token());
             if (!(insist(account, () -> caller.read(Via.CLIENT, 0, read)) instanceof Reply.Page next)) {
-                return;
+                return null;
             }
             page = next;
         } while (page.next() != 0);
-        for (int node : replicas) {
-            copy(account, node, page);
-        }
+        return page;
     }
 
     void write(Account account, List<Event> events) throws InterruptedException {

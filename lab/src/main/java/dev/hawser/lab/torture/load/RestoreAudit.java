@@ -29,7 +29,7 @@ public final class RestoreAudit {
     private final Caller caller;
     private final Map<Account, Tail> tails = new ConcurrentHashMap<>();
 
-    /** Writes once more to every stream. All before has been flushed, and the archive takes no more. */
+    /** Writes once more to every stream, and reads that back. All before has been flushed, and the archive takes no more. */
     RestoreAudit(Caller caller, Jobs jobs, List<Account> accounts) throws IOException, InterruptedException {
         this.caller = caller;
         FinalAudit audit = new FinalAudit(caller, PATIENCE);
@@ -37,6 +37,7 @@ public final class RestoreAudit {
             long kept = account.version();
             List<Event> events = jobs.events(new SplittableRandom());
             audit.write(account, events);
+            audit.readFrom(account, kept + 1);
             tails.put(account, new Tail(kept, events, Objects.requireNonNull(account.token())));
         });
     }

@@ -9,15 +9,12 @@ import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.disk.FileDisk;
 import dev.hawser.storage.recovery.FolderScan;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,13 +22,19 @@ import java.util.TreeMap;
 /** Reads the stopped nodes' folders, follows each replica's chain link by link, and records where it leads. */
 final class Chains {
     private static final class Chain {
-        final List<Hash> hashes = new ArrayList<>();
+        /** By index, from where the replica is trimmed. */
+        final Map<Long, Hash> hashes = new HashMap<>();
         final Map<Integer, Long> keyFloors = new HashMap<>();
         Position tip;
 
-        Chain(Position origin) {
-            tip = origin;
-            hashes.add(origin.hash());
+        Chain(Position start) {
+            tip = start;
+            hashes.put(start.index(), start.hash());
+        }
+
+        void reach(Position position) {
+            tip = position;
+            hashes.put(position.index(), position.hash());
         }
     }
 
@@ -45,14 +48,29 @@ final class Chains {
     void read(LocalNode node) throws IOException {
         try (FileDisk disk = FileDisk.openForReading(node.data())) {
             FolderScan scan = FolderScan.of(disk);
+            for (int shard : scan.shards()) {
+                StoredBase base = scan.base(shard);
+                if (base != null) {
+                    chain(node, shard, base.trimmed());
+                }
+            }
             scan.forEachBatch((batch, committed) -> {
                 if (committed) {
-                    extend(node.id(), batch, byShard.computeIfAbsent(batch.shard(), _ -> new TreeMap<>())
-                            .computeIfAbsent(node.id(),
-                                    _ -> new Chain(Position.origin(scan.cluster(), batch.shard()))));
+                    Chain chain = chain(node, batch.shard(), Position.origin(scan.cluster(), batch.shard()));
+                    StoredBase base = scan.base(batch.shard());
+                    if (base != null && batch.firstIndex() == base.base().end().index() + 1
+                            && chain.tip.index() < base.base().end().index()) {
+                        // Damaged entries that the base covers are not replaced.
+                        chain.reach(base.base().end());
+                    }
+                    extend(node.id(), batch, chain);
                 }
             });
         }
+    }
+
+    private Chain chain(LocalNode node, int shard, Position start) {
+        return byShard.computeIfAbsent(shard, _ -> new TreeMap<>()).computeIfAbsent(node.id(), _ -> new Chain(start));
     }
 
     private void extend(int node, SealedBatch batch, Chain chain) {
@@ -67,8 +85,7 @@ final class Chains {
                 recorder.add(new Line.Chain(node, batch.shard(), chain.tip.index(), chain.tip.hash().toString()));
                 recorder.add(new Line.Chain(node, batch.shard(), chain.tip.index(), "not before " + entry.position()));
             }
-            chain.tip = entry.position();
-            chain.hashes.add(entry.hash());
+            chain.reach(entry.position());
             if (entry.body() instanceof ControlEntry controlEntry) {
                 controlEntry.configuration().members()
                         .forEach(member -> chain.keyFloors.merge(member.node(), member.keyFloor(), Math::max));
@@ -76,18 +93,16 @@ final class Chains {
         }
     }
 
-    /** Each replica's last committed hash stands for its whole log, so it is set beside the longest replica's there. */
+    /** A replica's last committed hash stands for its whole log, so it is set beside every other's at that index. */
     void record() {
         byShard.forEach((shard, replicas) -> {
-            Map.Entry<Integer, Chain> longest = Collections.max(replicas.entrySet(),
-                    Comparator.comparingInt(each -> each.getValue().hashes.size()));
             Set<Line.Chain> lines = new LinkedHashSet<>();
-            replicas.forEach((node, chain) -> {
-                int index = chain.hashes.size() - 1;
-                lines.add(new Line.Chain(node, shard, index, chain.hashes.get(index).toString()));
-                lines.add(new Line.Chain(longest.getKey(), shard, index,
-                        longest.getValue().hashes.get(index).toString()));
-            });
+            replicas.values().forEach(ending -> replicas.forEach((node, chain) -> {
+                Hash hash = chain.hashes.get(ending.tip.index());
+                if (hash != null) {
+                    lines.add(new Line.Chain(node, shard, ending.tip.index(), hash.toString()));
+                }
+            }));
             lines.forEach(recorder::add);
         });
     }
