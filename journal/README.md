@@ -84,3 +84,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [What stops a node of four cores](several-cores.md)
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
 - [Listing streams, and importing events](streams-and-import.md)
+- [A restore is a new era of the same cluster](restore.md)

@@ -126,3 +126,24 @@ groups:
         annotations:
           summary: "HTTPS clients will refuse {{ $labels.instance }} within 30 days."
           description: "Run `hawser keys rotate --all`."
+      - alert: HawserArchiveFailing
+        expr: hawser_archive_healthy == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive, or has found damage in it."
+          description: "Run `hawser archive status`. Nothing is trimmed or backed up meanwhile."
+      - alert: HawserArchiveBehind
+        expr: hawser_archive_lag_seconds > 2 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events that {{ $labels.instance }} leads have waited over two hours for the archive."
+          description: "A restore would lose them. Run `hawser archive status`."
+      - alert: HawserDiskRunsOut
+        expr: hawser_disk_days_left < 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} lasts under a day if nothing more is trimmed."
+          description: "Set an archive, lower `local-retention`, or add disk or nodes."

@@ -19,7 +19,7 @@ class DocsIT {
     private static final Pattern PORT = Pattern.compile("\\b74([0-9]{2})\\b");
 
     @ParameterizedTest
-    @ValueSource(strings = {"start.md", "using/cli.md", "using/http.md", "concepts/proofs.md"})
+    @ValueSource(strings = {"start.md", "using/cli.md", "using/http.md", "concepts/proofs.md", "operating/archive.md"})
     void theExamplesRun(String page, @TempDir Path dir) throws Exception {
         String script = BLOCK.matcher(Files.readString(Installed.HOME.resolve("docs").resolve(page))).results()
                 .map(block -> block.group(1)).collect(Collectors.joining());

@@ -6,6 +6,7 @@ import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.cli.support.CliException;
+import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.placement.Planner;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
@@ -102,6 +103,10 @@ public final class NodeAdd extends AdminCommand {
         });
         NodeSpec node = Ports.node(id, zone != null ? zone : smallestZone(topology), "127.0.0.1", first);
         Bundle bundle = enrol(admin, node, ClusterFounder.bundleFolder(folder, id));
+        Path credentials = new Bundle(ClusterFounder.bundleFolder(folder, last.id())).archiveCredentials();
+        if (Files.exists(credentials)) {
+            PrivateFiles.replace(bundle.archiveCredentials(), Files.readAllBytes(credentials));
+        }
         cluster.rescan();
         cluster.start(id);
         int moved = new Mover(admin, waiting, terminal()).run((now, down) -> Planner.rebalance(now, down, _ -> 1))
