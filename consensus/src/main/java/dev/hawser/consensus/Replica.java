@@ -260,7 +260,12 @@ public final class Replica {
 
     /** Whether this replica lacks a position that is proved to be committed, and could start its log there. */
     public boolean mayStartFrom(Position end) {
-        return !leads() && end.term() <= term && end.index() > log.committedIndex() && !log.holds(end);
+        if (leads() || end.term() > term || end.index() <= log.committedIndex()) {
+            return false;
+        }
+        // An entry that cannot be read may be that very one, and those after it may have been acked.
+        Position mine = log.position(end.index());
+        return mine == null ? end.index() > log.lastIndex() : !mine.equals(end);
     }
 
     /** Any entries after the base's end are not of the committed chain, so nothing that is given up can be needed. */

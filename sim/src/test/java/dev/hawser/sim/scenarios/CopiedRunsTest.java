@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Request;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Position;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -207,6 +208,23 @@ class CopiedRunsTest {
             damage(s, s.b, victim);
             s.until("the run is repaired", () -> repaired(s.b) == 4);
             assertTrue(s.b.boot().store().committableNow(0, victim.index) < victim.index - 4, "it is still spilled");
+            s.network.heal();
+            s.d.start();
+            s.e.start();
+            assertServesAll(s, s.b);
+        });
+    }
+
+    /** B has acked the entries after it, which a base would take the place of. */
+    @Test
+    void aSpilledEntryThatCannotBeReadIsNotTakenForAnother() {
+        Stage.play(s -> {
+            Written victim = insideARun(spillOnB(s, 100).subList(50, 70));
+            Position end = s.replica(s.a).log().position(victim.index);
+            s.isolate(s.b);
+            damage(s, s.b, victim);
+            s.until("B cannot read it", () -> s.replica(s.b).log().position(victim.index) == null);
+            assertFalse(s.replica(s.b).mayStartFrom(end));
             s.network.heal();
             s.d.start();
             s.e.start();
