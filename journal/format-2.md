@@ -33,7 +33,7 @@ key stays. Neither changes a hash.
 
 ## Index keys stay SHA-256
 
-The plan was a keyed hash for the two index keys. `java bench/IndexKeys.java` on an idle AMD EPYC with SHA instructions, JDK 25, for
+The plan was a keyed hash for the two index keys. `java bench/IndexKeys.java` (in commit `8b61f045`) on an idle AMD EPYC with SHA instructions, JDK 25, for
 an entry of one 2 KB event; the median and range of six runs:
 
 | Hashes | Calls | Compressions | ns |

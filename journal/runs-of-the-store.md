@@ -1,7 +1,7 @@
 # Runs of the store alone
 
 On a 32-core virtual machine with ext4 on one virtual disk, while other builds ran (load average 13 to 40). One run
-each, at commit `dc67821`; [performance](../docs/reference/performance.md) has whole nodes. Runs hold one 2 KB event and go to 4,096 shards; each store has 512 MiB.
+each, at commit `dc67821`, which has `StoreBench`; [performance](../docs/reference/performance.md) has whole nodes. Runs hold one 2 KB event and go to 4,096 shards; each store has 512 MiB.
 
 ```sh
 mvn -q -pl storage -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath

@@ -141,7 +141,7 @@ final class ClusterDiagnosis {
                     "Run `hawser shards rebalance`.");
         }
         if (size < topology.replicas() && topology.placements().stream().flatMap(each -> each.generations().stream())
-                .anyMatch(earlier -> earlier.voters().size() > size)) {
+                .anyMatch(earlier -> isWeaker(size, earlier.voters().size()))) {
             add(Level.WARNING, "Shards have " + Names.count(size, "member") + " instead of " + topology.replicas()
                     + ", for want of active nodes.", "Run `hawser node add`.");
         }
@@ -151,6 +151,11 @@ final class ClusterDiagnosis {
             about(nodes(node -> node.state() == NodeState.ACTIVE && answered(node.id()) && !used.contains(node.id())),
                     Level.NOTE, "No shards yet on %s.", "Run `hawser shards rebalance`.");
         }
+    }
+
+    /** Three members bear as many failures as four, which a cluster of three has while a node is being replaced. */
+    private static boolean isWeaker(int members, int before) {
+        return members < before && (members == 1 || (members - 1) / 2 < (before - 1) / 2);
     }
 
     private void moves() {

@@ -54,7 +54,7 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         return out.number(copiedPerSecond).optional(archive, NodeArchive::write).toBytes();
     }
 
-    static NodeStatus read(WireReader in) {
+    public static NodeStatus read(WireReader in) {
         return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
                 in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),

@@ -187,7 +187,7 @@ public sealed interface Request {
 
         /** Whether it is a step in giving a node a new key. */
         public boolean isForEnrolling() {
-            return operation.equals("next-keys") || operation.equals("install-keys");
+            return operation.equals("next-keys") || operation.equals("install-keys") || operation.equals("warrant");
         }
 
         /** Asks for the receipt of the event with an id or, if that is null, with a version. */

@@ -29,6 +29,7 @@ import dev.hawser.cli.admin.TenantFreeze;
 import dev.hawser.cli.admin.TenantList;
 import dev.hawser.cli.admin.TenantQuota;
 import dev.hawser.cli.admin.TrustExport;
+import dev.hawser.cli.admin.TrustRefresh;
 import dev.hawser.cli.cluster.ClusterDownCommand;
 import dev.hawser.cli.cluster.ClusterInitCommand;
 import dev.hawser.cli.cluster.ClusterRestartCommand;
@@ -71,7 +72,7 @@ public final class Commands {
             "tenant", "Manage tenants.",
             "credential", "Manage credentials.",
             "keys", "Rotate or revoke keys, or recover from their theft.",
-            "trust", "Hand out what HTTPS callers and auditors need to trust the cluster.",
+            "trust", "Hand out what services, HTTPS callers and auditors need to trust the cluster.",
             "archive", "Set, watch and check the archive, which holds old events and is the backup.",
             "shards", "Change where shards live.");
 
@@ -122,6 +123,7 @@ public final class Commands {
         routes.add(new Route("keys recover", KeysRecover.class));
         routes.add(new Route("keys split", KeysSplit.class));
         routes.add(new Route("trust export", TrustExport.class));
+        routes.add(new Route("trust refresh", TrustRefresh.class));
         routes.add(new Route("shards move", ShardsMove.class));
         routes.add(new Route("shards rebalance", ShardsRebalance.class));
         routes.add(new Route("audit", Audit.class));

@@ -10,6 +10,7 @@ import dev.hawser.transport.TlsKey;
 import dev.hawser.transport.Trust;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
     private static final List<String> NAMES = Stream.concat(TrustRootFile.SETTINGS.stream(),
             Stream.of("seeds", "key", "trust", "certificate", "certificate-key", "authority")).toList();
 
+    /** What errors name in place of a file. */
+    private static final Path NO_FILE = Path.of("the profile");
+
     /** A profile that knows of no retirement. */
     public Profile(String cluster, List<String> seeds, List<X509Certificate> roots, TlsKey certificate, String key,
             List<AuthoritySecret> authorities) {
@@ -43,7 +47,21 @@ public record Profile(String cluster, List<String> seeds, List<X509Certificate> 
     public record AuthoritySecret(byte[] bytes) {}
 
     public static Profile load(Path path) throws IOException {
-        SettingsFile file = new SettingsFile(path, "profile", NAMES);
+        return parse(path, SettingsFile.text(path, "profile"));
+    }
+
+    /** From the text of a profile, as a secret store or {@link #text()} gives it. */
+    public static Profile parse(String text) throws IOException {
+        return parse(NO_FILE, SettingsFile.withoutMark(text));
+    }
+
+    /** Reads the stream to its end, and leaves it open. */
+    public static Profile read(InputStream in) throws IOException {
+        return parse(NO_FILE, SettingsFile.text(in, "profile"));
+    }
+
+    private static Profile parse(Path path, String text) throws IOException {
+        SettingsFile file = new SettingsFile(path, text, "profile", NAMES);
         TrustRootFile root = TrustRootFile.read(path, file);
         return new Profile(root.cluster(), file.required("seeds", Profile::seeds),
                 file.atLeastOne("trust", SettingsFile::certificate),

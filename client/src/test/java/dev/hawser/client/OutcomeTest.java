@@ -78,9 +78,11 @@ class OutcomeTest extends ClientFixture {
         cluster.node(1).answerLate();
 
         await(() -> cluster.events("s").equals(late.events()));
-        if (outcome.join() instanceof Reply.Failure failure) {
-            assertEquals(ErrorCode.OUTCOME_UNKNOWN, failure.code(), failure.message());
-        }
+        // Whether the timer or the socket is served first is the event loop's choice.
+        Reply told = outcome.join();
+        assertTrue(told instanceof Reply.Failure failure
+                ? failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                : told.equals(new Reply.Appended(1, "token", 1)), told.toString());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
@@ -90,6 +91,12 @@ final class KeyRotation {
         operations.registerForAdmins("next-keys",
                 (_, _) -> new Reply.Result(new KeyRequest(keys.next(), parts.config().https().names()).encode()));
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
+        operations.registerKeyless(Warrant.CALL, (_, call) -> {
+            Warrant warrant = Warrant.decode(call.body());
+            return warrant.holds(directory.cluster(), node, directory.topology().authorities().getLast())
+                    ? operations.callAsAdmin(warrant.operation(), warrant.body())
+                    : Reply.Failure.of(ErrorCode.FORBIDDEN, "that is not signed by this cluster's newest authority");
+        });
     }
 
     @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.

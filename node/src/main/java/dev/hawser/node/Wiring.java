@@ -49,6 +49,7 @@ final class Wiring implements Platform, LinkHost {
     private final Node.Parts parts;
     private final Directory directory;
     private final Store store;
+    private final SeatLog seats;
     private boolean firstBoot;
     private @Nullable OldKeySessions oldKeySessions;
 
@@ -56,6 +57,7 @@ final class Wiring implements Platform, LinkHost {
     Wiring(Node.Parts parts, Directory directory, Store store) throws IOException {
         this.parts = parts;
         this.directory = directory;
+        seats = new SeatLog(parts.config().node(), parts.alarms()::log);
         this.store = store;
         NodeConfig config = parts.config();
         NodeThreads threads = parts.threads();
@@ -83,6 +85,9 @@ final class Wiring implements Platform, LinkHost {
 
     void start(OldKeySessions sessions) throws IOException {
         oldKeySessions = sessions;
+        log("starting at level " + directory.level() + ", from directory version " + directory.version() + ", with "
+                + parts.config().data().toFile().getUsableSpace() / (1 << 20) + " MiB of disk free");
+        seats.review(directory);
         Path firstOrder = parts.config().bundle().firstOrder();
         if (directory.level() == Build.FIRST_LEVEL && Files.exists(firstOrder)) {
             engine.holdFirstOrders(
@@ -204,6 +209,7 @@ final class Wiring implements Platform, LinkHost {
 
     @Override
     public void directoryChanged() {
+        seats.review(directory);
         keyRotation.directoryChanged();
     }
 
@@ -215,6 +221,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void log(String message) {
         parts.alarms().log(message);
+    }
+
+    @Override
+    public void mended(String alarm) {
+        parts.alarms().clear(alarm);
     }
 
     @Override

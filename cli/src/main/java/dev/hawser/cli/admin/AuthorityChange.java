@@ -59,6 +59,7 @@ final class AuthorityChange {
         Topology topology = admin.directory().topology();
         Authority authority = admin.authority();
         if (topology.authorityFloor() == authority.epoch()) {
+            admin.secrets().keepForBackups(each -> each.epoch() < authority.epoch());
             ProfileFile.update(file, profile -> new Profile(profile.cluster(), profile.seeds(), List.of(authority.ca()),
                     authority.issueClient(admin.cluster()), profile.key(), profile.authorities(),
                     profile.retirements()));

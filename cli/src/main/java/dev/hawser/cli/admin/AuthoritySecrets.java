@@ -4,11 +4,13 @@ import dev.hawser.admin.pki.Authority;
 import dev.hawser.admin.pki.AuthorityFile;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.Profile;
+import dev.hawser.protocol.crypto.Hash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -53,6 +55,23 @@ public record AuthoritySecrets(Path profile) {
                 return loaded;
             });
         });
+    }
+
+    /**
+     * Before the profile loses its admin key or an authority: saves each as a profile of its own beside the secrets. A copy
+     * of the cluster from that time takes no later key, root or order. A file that an earlier run saved is left as it is.
+     */
+    void keepForBackups(Predicate<Authority> leaving) throws IOException {
+        Profile loaded = Profile.load(profile);
+        for (Authority each : read(loaded).stream().filter(leaving).toList()) {
+            Path kept = location().toRealPath().resolveSibling("authority-" + each.epoch() + "-"
+                    + each.signingKey().publicKey().bits().toString().substring(0, 8) + ".retired");
+            if (Files.notExists(kept)) {
+                new Profile(loaded.cluster(), loaded.seeds(), List.of(each.ca()),
+                        each.issueClient(Hash.parse(loaded.cluster())), loaded.key(), List.of(each.secret()))
+                        .save(kept);
+            }
+        }
     }
 
     /** Moves the secrets out of the profile, if it has any. It overwrites no other secret. */

@@ -4,18 +4,22 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.Spread;
+import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.KeyRequest;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.transport.Der;
+import dev.hawser.wire.WireReader;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +31,8 @@ public final class KeysEnrol extends AdminCommand {
 
     @Option(names = "--node", paramLabel = "N", required = true, description = "The node.")
     private int node;
+
+    private boolean knowsCredential = true;
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
@@ -41,15 +47,18 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            KeyRequest next = KeyRequest.decode(Admin.await(client.callAsync(node, "next-keys", new byte[0])));
-            NodeStatus report = Admin.await(new AdminClient(client).reports(List.of(node))).given().get(node);
+            KeyRequest next = KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0]));
+            NodeStatus report = WireReader.leading(ask(admin, topology, client, AdminClient.STATUS, new byte[0]),
+                    NodeStatus::read);
             long rankInUse = Rotation.rankInUse(topology, node, report);
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
             IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next);
             int epoch = KeyRank.epoch(issued.rank());
             String action = "enrol node " + node + " with key " + epoch;
-            new AdminClient(client).announce(node, Admin.actor(), action);
-            client.call(node, "install-keys", issued.encode());
+            if (knowsCredential) {
+                new AdminClient(client).announce(node, Admin.actor(), action);
+            }
+            var _ = ask(admin, topology, client, "install-keys", issued.encode());
             Rotation.noteNames(next.names(), terminal());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
             if (!profile.seeds().contains(entry.spec().client()) && admin.evidence().isConfirmed()) {
@@ -64,6 +73,21 @@ public final class KeysEnrol extends AdminCommand {
                 admin.record(new Change.IssueKey(issued));
             }
             refreshTrust(admin, issued.rank());
+        }
+    }
+
+    /** A node that was cut off before the profile's credential was made, as by {@code keys recover}, gets the authority's word. */
+    private byte[] ask(Admin admin, Topology topology, HawserClient client, String operation, byte[] body) {
+        try {
+            return client.call(node, operation, body);
+        } catch (HawserException refusal) {
+            if (refusal.code() != ErrorCode.BEHIND && refusal.code() != ErrorCode.UNAUTHENTICATED) {
+                throw CliException.of(refusal.code(), refusal.failure().message());
+            }
+            knowsCredential = false;
+            return Admin.await(client.callAsync(node, Warrant.CALL,
+                    Warrant.sign(admin.cluster(), topology.authorities(), admin.authority(), node, operation, body)
+                            .encode()));
         }
     }
 

@@ -39,6 +39,7 @@ public final class Lockout {
     /** Leaves a new admin key in the profile, and a new authority as the only one whose orders count. Returns the
      * index of the order that issued the key. */
     public static long carryOut(Path file) throws IOException, InterruptedException {
+        new AuthoritySecrets(file).keepForBackups(_ -> true);
         long index = renewAdminKey(file);
         try (Admin admin = Admin.connect(file)) {
             int newest = admin.directory().topology().authorities().size() - 1;

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Names;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.Topology;
@@ -21,10 +22,12 @@ public final class NodeDrain extends AdminCommand {
 
     @Override
     protected void run(Admin admin) throws InterruptedException {
-        Topology topology = admin.directory().topology();
+        ClusterStatus status = admin.status();
+        Topology topology = status.topology();
         member(topology, node);
         List<Integer> held = topology.hostedShards(node);
-        waiting.forMoves(admin, admin.order(List.of(new Change.DrainNode(node))), held, terminal());
+        waiting.forMoves(admin, admin.order(Mover.departure(status, node, new Change.DrainNode(node))), held,
+                terminal());
         print(new Drained(node, held.size(), !waiting.noWait),
                 (waiting.noWait ? "Draining node " : "Drained node ") + node + ". "
                         + moved(admin, held.size(), waiting));

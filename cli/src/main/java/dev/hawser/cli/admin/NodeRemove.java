@@ -39,7 +39,8 @@ public final class NodeRemove extends AdminCommand {
                         + " first; --force removes it regardless.");
             }
             index = admin
-                    .order(List.of(force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, checkedAt)));
+                    .order(Mover.departure(status, node,
+                            force ? Change.RemoveNode.byForce(node) : new Change.RemoveNode(node, checkedAt)));
         }
         Topology topology = admin.directory().topology();
         ProfileFile.refreshSeeds(adminProfile(), topology, terminal());

@@ -4,7 +4,10 @@ import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Der;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -86,8 +89,7 @@ public final class SettingsFile {
         String cause;
         try {
             if (!Files.isDirectory(path) && Files.size(path) <= MAX_BYTES) {
-                String text = Files.readString(path);
-                return text.startsWith("\uFEFF") ? text.substring(1) : text;
+                return withoutMark(Files.readString(path));
             }
             cause = Files.isDirectory(path) ? "it is a folder" : "it is too large to be one";
         } catch (NoSuchFileException e) {
@@ -98,6 +100,23 @@ public final class SettingsFile {
             cause = "it is not UTF-8 text; save it as UTF-8";
         }
         throw new IOException("cannot read the " + what + " " + path + ": " + cause);
+    }
+
+    /** The same from a stream. */
+    public static String text(InputStream in, String what) throws IOException {
+        byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+        if (bytes.length > MAX_BYTES) {
+            throw new IOException("cannot read the " + what + ": it is too large to be one");
+        }
+        try {
+            return withoutMark(StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+        } catch (CharacterCodingException e) {
+            throw new IOException("cannot read the " + what + ": it is not UTF-8 text; save it as UTF-8", e);
+        }
+    }
+
+    public static String withoutMark(String text) {
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 
     /** Every value of a name that may repeat. {@code parse} throws an unchecked exception that gives the cause. */

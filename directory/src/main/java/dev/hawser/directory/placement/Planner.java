@@ -65,6 +65,13 @@ public final class Planner {
         return planner.layout.changes();
     }
 
+    /** Gives a leaving node's seats to others. A seat that no node can take is left as it is. */
+    public static List<Change.Place> vacate(Topology topology, Set<Integer> down, int leaving) {
+        Layout layout = new Layout(topology, _ -> 1, down);
+        layout.active.remove(leaving);
+        return Replacement.plan(layout, leaving, false);
+    }
+
     private void moveOne(int shard, Deque<Integer> waiting) {
         List<Integer> from = layout.voters(shard);
         Predicate<Integer> elsewhere = other -> !from.containsAll(layout.voters(other)) && sound(layout.voters(other));

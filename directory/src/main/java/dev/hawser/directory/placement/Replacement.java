@@ -21,8 +21,11 @@ final class Replacement {
      * @param mayShrink whether a shard gives the node up even when nobody can take its seat
      */
     static List<Change.Place> plan(Topology topology, int leaving, boolean mayShrink) {
-        Layout layout = new Layout(topology, _ -> 1, Set.of());
-        for (int shard = Shards.DIRECTORY; shard < topology.shardCount(); shard++) {
+        return plan(new Layout(topology, _ -> 1, Set.of()), leaving, mayShrink);
+    }
+
+    static List<Change.Place> plan(Layout layout, int leaving, boolean mayShrink) {
+        for (int shard = Shards.DIRECTORY; shard < layout.topology.shardCount(); shard++) {
             if (!layout.voters(shard).contains(leaving)) {
                 continue;
             }

@@ -73,6 +73,12 @@ public final class Operations {
         keyless.add(name);
     }
 
+    /** Runs an operation for a caller who has proved by other means that it may. Call it from a handler. */
+    public Reply callAsAdmin(String operation, byte[] body) throws Exception {
+        return Objects.requireNonNull(handlers.get(operation)).call(new Credential(0, 0, Access.ADMIN, Set.of(), ""),
+                new Request.Call("", operation, body));
+    }
+
     /** For admins, and for credentials of these roles. */
     public void registerForAdmins(String name, Handler handler, Access... roles) {
         List<Access> allowed = List.of(roles);

@@ -24,6 +24,8 @@ final class Dialler {
     private final EventLoopGroup network;
     private final Executor control;
     private final Map<Integer, String> seedsFound = new HashMap<>();
+    /** The last alarm about each address, until its node is linked. */
+    private final Map<String, String> alarms = new HashMap<>();
     private Map<Integer, String> wanted = Map.of();
     /** Where an operator says that nodes have moved. Each lasts until the directory moves that peer. */
     private final Map<Integer, String> hints = new TreeMap<>();
@@ -100,6 +102,10 @@ final class Dialler {
 
     /** Dials a channel that is missing or worn, or that still shows this node's previous key. */
     void maintain(PeerState state) {
+        String alarm = state.data == null ? null : alarms.remove(state.address);
+        if (alarm != null) {
+            host.mended(alarm);
+        }
         NodeKeys own = keys.current();
         for (PeerChannel peerChannel : PeerChannel.ALL) {
             Link link = state.link(peerChannel);
@@ -141,7 +147,9 @@ final class Dialler {
     private void report(String address, Throwable failure) {
         if (failure instanceof PeerRefusedException refused) {
             host.refused(refused.refusal());
-            host.alarm("the peer at " + address + " is refused: " + refused.getMessage());
+            String alarm = "the peer at " + address + " is refused: " + refused.getMessage();
+            alarms.put(address, alarm);
+            host.alarm(alarm);
         }
     }
 }

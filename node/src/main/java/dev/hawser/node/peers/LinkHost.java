@@ -31,4 +31,7 @@ public interface LinkHost {
     void refused(Refusal refusal);
 
     void alarm(String message);
+
+    /** Withdraws an alarm. */
+    void mended(String alarm);
 }

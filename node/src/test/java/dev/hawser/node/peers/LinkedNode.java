@@ -113,6 +113,9 @@ final class LinkedNode implements LinkHost, AutoCloseable {
     }
 
     @Override
+    public void mended(String alarm) {}
+
+    @Override
     public void alarm(String message) {
         alarms.add(message);
     }

@@ -43,6 +43,7 @@ public enum Domain {
     ARCHIVED("hw2.archived"),
     NAMED_ORDER("hw2.named-order"),
     TENANT_ID("hw2.tenant-id"),
+    WARRANT("hw2.warrant"),
     CHECKED("hw1.checked");
     // @formatter:on
 

@@ -57,6 +57,12 @@ public final class FileDisk implements Disk {
             OwnerOnly.createFolders(path);
             Syncs.syncParents(path);
         }
+        FileStore volume = Files.getFileStore(path);
+        if (volume.getTotalSpace() == 0) {
+            throw new IOException(
+                    "the data folder " + path + " is on " + volume.type() + ", which does not report its free"
+                            + " space and so is not supported; use a disk's file system, or tmpfs for a trial");
+        }
         Thread.ofPlatform().daemon().name("hawser-linker").start(Libc::link);
         return new FileDisk(path, FolderLock.exclusive(path), syncNanos);
     }
