@@ -85,3 +85,5 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
 - [Listing streams, and importing events](streams-and-import.md)
 - [A restore is a new era of the same cluster](restore.md)
+- [A way round to a leader that the client cannot reach](way-round.md)
+- [Procedures that failed when they were followed](procedures.md)
