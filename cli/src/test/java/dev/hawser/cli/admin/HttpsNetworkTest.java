@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** HTTPS among an operator's own names, certificates and proxy. Only one test alters node 3, and none relies on it. */
+/** HTTPS among an operator's own names, certificates and proxy. */
 @Timeout(180)
 class HttpsNetworkTest {
     private static final Authority OUTSIDER = Authority.create();
