@@ -10,6 +10,7 @@ import dev.hawser.client.VersionConflictException;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One tenant's accounts. Each is a stream, and its balance is the sum of its events. Every call is safe to repeat. */
@@ -28,9 +29,15 @@ final class Ledger {
         this.tenant = tenant;
     }
 
-    /** The invoice's number is the event's id, so an invoice is never issued twice. */
-    Reply.Appended invoice(String account, String number, long cents) throws IOException {
-        return client.append(tenant, account, List.of(event(number, "Invoiced", cents)));
+    /**
+     * The invoice's number is the event's id, so an invoice is never issued twice. The request for its mail is in
+     * the same append, so neither exists without the other: the feed is the outbox. Both say in their metadata what
+     * caused them, which a retry may change.
+     */
+    Reply.Appended invoice(String account, String number, long cents, String trace) throws IOException {
+        String metadata = JSON.writeValueAsString(Map.of("trace", trace));
+        return client.append(tenant, account, List.of(event(number, "Invoiced", cents).withMetadata(metadata),
+                event("mail-" + number, "MailRequested", cents).withMetadata(metadata)));
     }
 
     /** Takes a payment unless it is more than is owed, even while others pay the same account. */
@@ -61,7 +68,11 @@ final class Ledger {
             Reply.Page page = client.read(tenant, account, next);
             for (StoredEvent stored : page.events()) {
                 long cents = JSON.readValue(stored.event().data(), Amount.class).cents();
-                owed += stored.event().type().equals("Invoiced") ? cents : -cents;
+                owed += switch (stored.event().type()) {
+                    case "Invoiced" -> cents;
+                    case "Paid" -> -cents;
+                    default -> 0;
+                };
                 version = stored.version();
                 ids.add(stored.event().id());
             }
