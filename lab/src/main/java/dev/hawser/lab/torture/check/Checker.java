@@ -59,6 +59,8 @@ public final class Checker {
                 }
             }
             case Line.Feed feed -> feed.events().forEach(event -> gather(event, feed));
+            case Line.Handled batch -> batch.events().forEach(event -> gather(event,
+                    new StreamName(batch.tenant(), Objects.requireNonNull(event.stream()).name()), batch.call()));
             case Line.Export export -> export.streams().forEach((stream,
                     held) -> log(new StreamName(export.tenant(), stream)).timeline.add(held.through(), export.call()));
             case Line.Receipt receipt -> {
@@ -104,6 +106,7 @@ public final class Checker {
             logs.values().forEach(this::requireReadBack);
         }
         judgeFeeds();
+        GroupRules.check(history, violations);
         Map<String, PositionRules> positions = new HashMap<>();
         history.all(Line.Position.class)
                 .forEach(line -> positions.computeIfAbsent(line.name(), _ -> new PositionRules(violations)).next(line));

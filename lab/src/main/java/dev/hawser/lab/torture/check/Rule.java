@@ -13,6 +13,8 @@ public enum Rule {
     BAD_PAGE("P2", "a page has a gap, a repeat or the wrong range"),
     BAD_FEED("P2", "a feed has a gap, a repeat or the wrong order"),
     REWOUND("P2", "a stale reader moved a named position back"),
+    SKIPPED("P2", "a group passed an event that no worker had handled"),
+    UNFENCED("P2", "a worker that had been replaced could still save"),
     BAD_RECEIPT("P2", "a receipt does not verify"),
     BAD_EXPORT("P2", "an export does not verify, or differs from the log"),
     INVENTED("P3", "an event that nobody sent is in a stream"),

@@ -71,6 +71,12 @@ public sealed interface Line {
     /** A stale reader's save, with no version, of a cursor that the position is known to have passed. */
     record Rewind(Call call, String name, String cursor) implements Line {}
 
+    /** A batch that one of a group's workers has handled, and has yet to save. */
+    record Handled(Call call, String tenant, String group, List<Seen> events) implements Line {}
+
+    /** A save by a worker whose batch another has saved meanwhile. */
+    record LateSave(long at, String group, boolean taken) implements Line {}
+
     /** A stream in an export: its last version, and the digest of all its events. */
     record Exported(long through, long digest) {
         public static final Exported NOTHING = new Exported(0, 0);

@@ -40,6 +40,7 @@ public final class Workload implements AutoCloseable {
     private final Trespasser trespasser;
     private final List<FeedReader> readers;
     private final List<PositionKeeper> keepers;
+    private final GroupWorkers group;
     private final Auditor auditor;
     private final Semaphore room = new Semaphore(MOST_JOBS);
     private final List<Thread> threads = new ArrayList<>();
@@ -76,6 +77,7 @@ public final class Workload implements AutoCloseable {
         }
         keepers = List.of(new PositionKeeper(caller, tenants.of(0).getFirst(), readers.getFirst()),
                 new PositionKeeper(caller, tenants.of(3).getFirst(), kept));
+        group = new GroupWorkers(caller, tenants.of(1));
         auditor = new Auditor(caller, tenants);
     }
 
@@ -83,6 +85,11 @@ public final class Workload implements AutoCloseable {
     public void start(int rate, SplittableRandom random) {
         readers.forEach(reader -> threads.add(spawn(reader::run)));
         keepers.forEach(keeper -> threads.add(spawn(keeper::run)));
+        threads.add(spawn(() -> group.run(null)));
+        for (int fickle = 1; fickle <= 2; fickle++) {
+            SplittableRandom own = new SplittableRandom((long) caller.recorder.source() + fickle);
+            threads.add(spawn(() -> group.run(own)));
+        }
         // Seeded apart, so that the jobs of a seed do not depend on it.
         threads.add(spawn(() -> auditor.run(new SplittableRandom(caller.recorder.source()))));
         // One permit stays with the pacer, so that stopping waits for it too.
@@ -164,6 +171,7 @@ public final class Workload implements AutoCloseable {
         for (FeedReader reader : readers) {
             reader.drain(patience);
         }
+        group.drain(patience);
         close();
         for (Thread thread : threads) {
             thread.join();
@@ -213,6 +221,7 @@ public final class Workload implements AutoCloseable {
         stopped = true;
         readers.forEach(FeedReader::stop);
         keepers.forEach(PositionKeeper::stop);
+        group.stop();
         auditor.stop();
     }
 }

@@ -58,6 +58,8 @@ class CheckerTest {
 
     private static final List<Case> CASES = List.of(
             good("writes and reads in turn", START, acked(10, "a", 1), acked(20, "bc", 3), fresh(30, "abc"), END),
+            good("a group handles an event again", acked(10, "ab", 2), handled(20, seen(S, 1, 'a')),
+                    handled(30, seen(S, 1, 'a'), seen(S, 2, 'b')), new Line.LateSave(40, "g", false)),
             good("a read that overlaps a write misses it", acked(10, "a", 1), fresh(12, ""), fresh(30, "a")),
             good("an unknown append lands much later", failed(10, "a", "outcome_unknown"), acked(20, "b", 1),
                     fresh(30, "b"), fresh(40, "ba")),
@@ -186,6 +188,8 @@ class CheckerTest {
             bad("an export ends early", Rule.STALE, acked(10, "a", 1), acked(20, "b", 2), export(30, S, "a")),
             bad("an export leaves out a stream", Rule.STALE, acked(10, "a", 1), on(T, acked(10, "b", 1)),
                     export(20, S, "a")),
+            bad("a group skips an event", Rule.SKIPPED, acked(10, "ab", 2), handled(20, seen(S, 2, 'b'))),
+            bad("a replaced worker saves", Rule.UNFENCED, new Line.LateSave(10, "g", true)),
             bad("a position is lost", Rule.BAD_POSITION, saved(10, "ok", 1, "x"), loaded(20, 0, null)),
             bad("a position changes", Rule.BAD_POSITION, saved(10, "ok", 1, "x"), loaded(20, 1, "y")),
             bad("a refused save is there", Rule.BAD_POSITION, saved(10, "unavailable", 1, "x"), loaded(20, 1, "x")),
@@ -377,6 +381,10 @@ class CheckerTest {
     private static Line page(long at, String token, long head, long next, Seen... events) {
         return new Line.Read(ok(at), S, new Line.Query(0, 9, false, token),
                 new Line.Page(List.of(events), head, next, "at-" + head));
+    }
+
+    private static Line handled(long at, Seen... events) {
+        return new Line.Handled(ok(at), "acme", "g", List.of(events));
     }
 
     private static Line feed(long at, boolean complete, Seen... events) {
