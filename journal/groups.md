@@ -52,3 +52,32 @@ costs up to 0.2 s of delay, and makes one shard without a majority slow its work
   an append, so filtering at the replica would give it another meaning for each filter. Java still fetches every event.
 - A difference of indexes would be a free measure of lag, but it counts neighbours' entries and the saves themselves, and so is
   never 0. Lag is counted by reading, up to 10,000 events, with the age of the oldest, which is what to alert on.
+
+## Measured
+
+Three nodes and the reader on one 8-core VM, over loopback. A tenant has 8 shards, and 10 events (small) or 200,000 of 200
+bytes (large). Milliseconds, from the best to the worst of three runs, the first of which is cold. Every count was checked.
+The HTTP caller is Python and parses each page; the command's times include its start.
+
+| | Java, small | large | HTTP, small | large | Command, small | large |
+|---|---|---|---|---|---|---|
+| The whole feed, for comparison | 8-11 | 789-1,062 | 7-24 | 1,673-2,987 | 500-693 | 1,448-1,752 |
+| Join, read it all, leave; in Java and HTTP also delete | 75-179 | 347-837 | 38-49 | 3,009-3,563 | 775-821 | 1,926-2,102 |
+| One type in a hundred | 7-11 | 523-741 | 5-6 | 149-156 | 585-601 | 891-1,200 |
+| Start at the end | 7-11 | 5-6 | 6-49 | 4-5 | 454-597 | 565-676 |
+| List, with lag | 33-63 | 26-28 | 10-26 | 21-26 | 790-847 | 837-1,033 |
+| Reset | 14-29 | 7-10 | 9-45 | 6-7 | 728-758 | 785-907 |
+
+Java's group beats its feed only because it ran later, on warm code. The widest gap is a group over HTTP, at 1.8 times the
+plain feed. Each batch there waits for a read and a save of the position; saving beside the next fetch is the next thing to try.
+
+Two `read --group` processes, with an append every 10 ms or so, three runs each:
+
+| One of them gets | Longest wait of an event | Repeated events |
+|---|---|---|
+| Nothing | 0.05-0.20 s, and 7-12 ms at the median | not counted |
+| SIGTERM | 0.14-0.33 s | 0 |
+| SIGKILL | 5.0-5.6 s | 17-36 |
+| SIGSTOP | 5.0-5.1 s | 23-25 |
+
+An idle group of two saved nothing in 15 s. A group over all tenants, on thousands of shards, has not been measured.

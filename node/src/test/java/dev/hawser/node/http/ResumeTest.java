@@ -16,6 +16,7 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.node.http.HttpCluster.Answer;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -89,6 +90,18 @@ class ResumeTest {
         assertEquals(List.of("3", "4"),
                 cluster.get(3, key, feed + "?cursor=" + afterB).json().findValuesAsText("data"));
         assertEquals(400, cluster.get(1, key, feed + "?start=now").status());
+    }
+
+    @Test
+    void anEventStreamThatStartsAtTheEndSaysWhereThatIs() {
+        String key = cluster.tenant("latest", 1);
+        append("latest", 3);
+        String feed = "/v1/tenants/latest/feed?start=end";
+        try (Stream<String> lines = cluster.http.sendAsync(
+                cluster.request(1, key, feed).header("Accept", "text/event-stream").build(),
+                HttpResponse.BodyHandlers.ofLines()).join().body()) {
+            assertEquals(List.of(": following", "id: " + cursor(key, feed), ""), lines.limit(3).toList());
+        }
     }
 
     @Test
