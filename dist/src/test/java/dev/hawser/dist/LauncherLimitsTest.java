@@ -1,6 +1,7 @@
 package dev.hawser.dist;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -46,6 +47,17 @@ class LauncherLimitsTest {
         write("sys/fs/cgroup/pods/cpu.max", "250000 100000");
         write("sys/fs/cgroup/pods/memory.max", "max");
         assertEquals("3 1024", limits());
+    }
+
+    @Test
+    void aJdkForMuslIsNamedAsUnsupported() throws IOException {
+        write("jdk/release", "JAVA_VERSION=\"25\"\nLIBC=\"musl\"");
+        write("jdk/bin/java", "#!/bin/sh");
+        assertTrue(root.resolve("jdk/bin/java").toFile().setExecutable(true));
+        ProcessBuilder launcher = new ProcessBuilder("src/main/bin/hawser", "status").redirectErrorStream(true);
+        launcher.environment().put("HAWSER_JAVA_HOME", root.resolve("jdk").toString());
+        String said = new String(launcher.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertTrue(said.contains("musl, as on Alpine Linux, which is not supported"), said);
     }
 
     private void write(String name, String text) throws IOException {

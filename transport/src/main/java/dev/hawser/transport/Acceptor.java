@@ -91,12 +91,12 @@ public final class Acceptor implements AutoCloseable {
         private final InetAddress source;
         private final AtomicBoolean settled = new AtomicBoolean();
         private final Future<?> deadline;
-        private final LoopShare.Gate gate;
+        private final LoopShare.Valve valve;
 
         Stranger(Channel channel) {
             this.channel = channel;
             source = sourceOf(channel);
-            gate = LoopShare.join(channel, source);
+            valve = LoopShare.join(channel, source);
             deadline = channel.eventLoop().schedule(() -> refuse(Refusal.HANDSHAKE_TIMEOUT), Sockets.HANDSHAKE_MILLIS,
                     TimeUnit.MILLISECONDS);
         }
@@ -131,7 +131,7 @@ public final class Acceptor implements AutoCloseable {
             if (open.size() - budget.succeeded(this) > maxConnections) {
                 refuse(Refusal.TOO_MANY_CONNECTIONS);
             } else if (settled.compareAndSet(false, true)) {
-                channel.pipeline().remove(gate);
+                channel.pipeline().remove(valve);
                 opened.accept(secured);
             }
         }

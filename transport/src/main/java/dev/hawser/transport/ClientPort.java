@@ -151,7 +151,7 @@ public final class ClientPort {
         private final long shownRank;
         private final Handler handler;
         private final ConnectionBuffers.Tab tab;
-        private final LoopShare.Gate gate;
+        private final LoopShare.Valve valve;
         private final ReplyQueue<Runnable> largeReplies = new ReplyQueue<>(Runnable::run);
         private final Future<?> watchdog;
         private final AtomicLong unreservedBytes = new AtomicLong();
@@ -170,7 +170,7 @@ public final class ClientPort {
             shownRank = shown == null ? 0 : shown.rank();
             handler = handlers.apply(shown);
             tab = buffers.open(channel);
-            gate = LoopShare.join(channel, Acceptor.sourceOf(channel));
+            valve = LoopShare.join(channel, Acceptor.sourceOf(channel));
             channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 4096, READ_BYTES));
             if (secured.remote().role() == Identity.Role.NODE) {
                 // It carries every tenant's forwarded requests, so no pool that tenants fill may refuse it.
@@ -278,7 +278,7 @@ public final class ClientPort {
         private void own(Payer payer) {
             owner = payer;
             tab.transferTo(payer);
-            gate.chargeTo(payer);
+            valve.chargeTo(payer);
         }
 
         private void answer(long id, Reply reply, Reservation reservation, long onTab) {
@@ -302,7 +302,7 @@ public final class ClientPort {
 
         /** Waits for the payer's turn on this connection, and then for its turn on the thread. */
         private void sendInTurn(Payer payer, long bytes, Runnable send) {
-            largeReplies.add(payer, () -> gate.writeInTurn(payer, send), bytes);
+            largeReplies.add(payer, () -> valve.writeInTurn(payer, send), bytes);
         }
 
         @Override
@@ -350,7 +350,7 @@ public final class ClientPort {
 
         private void account() {
             tab.hold(frameBytes + unreservedBytes.get());
-            gate.listen(tunnelHasRoom && unreservedBytes.get() <= PAUSE_BYTES);
+            valve.listen(tunnelHasRoom && unreservedBytes.get() <= PAUSE_BYTES);
         }
 
         /** Unread replies hold their tenants' shares, which those tenants' other clients need. */

@@ -31,7 +31,7 @@ public final class LoopShare {
 
     /** One caller's reading. It exists while the caller reads in every round, or has connections parked. */
     private static final class Reader {
-        final Queue<Gate> parked = new ArrayDeque<>(0);
+        final Queue<Valve> parked = new ArrayDeque<>(0);
         long spentNanos;
         int reads;
         /** How many connections fit in a slice, by the last round in which any was read. */
@@ -52,16 +52,16 @@ public final class LoopShare {
         this.loop = loop;
     }
 
-    /** Puts a gate at the head of a connection's pipeline. Call it on the connection's event loop. */
-    public static Gate join(Channel channel, Object caller) {
+    /** Puts a valve at the head of a connection's pipeline. Call it on the connection's event loop. */
+    public static Valve join(Channel channel, Object caller) {
         LoopShare share = OF_THREAD.getIfExists();
         if (share == null || !share.loop.equals(channel.eventLoop())) {
             share = new LoopShare(channel.eventLoop());
             OF_THREAD.set(share);
         }
-        Gate gate = share.new Gate(channel, caller);
-        channel.pipeline().addFirst(gate);
-        return gate;
+        Valve valve = share.new Valve(channel, caller);
+        channel.pipeline().addFirst(valve);
+        return valve;
     }
 
     private Reader readerOf(Object caller) {
@@ -83,7 +83,7 @@ public final class LoopShare {
         sliceNanos = Math.max(sliceNanos - sliceNanos / 16, Math.min(otherNanos / readers.size(), MOST_SLICE_NANOS));
         sliceNanos = Math.max(sliceNanos, LEAST_SLICE_NANOS);
         beginRound();
-        List<Gate> resumed = new ArrayList<>();
+        List<Valve> resumed = new ArrayList<>();
         for (Reader reader : readers.values()) {
             if (reader.reads > 0) {
                 reader.perSlice = Math.max(1, sliceNanos * reader.reads / Math.max(1, reader.spentNanos));
@@ -99,7 +99,7 @@ public final class LoopShare {
             // Unlike a plain task, this runs only after the loop has looked at its sockets again.
             loop.schedule(endRound, 0, TimeUnit.NANOSECONDS);
         }
-        resumed.forEach(gate -> gate.park(false));
+        resumed.forEach(valve -> valve.park(false));
     }
 
     private void queueWrite(Payer payer, Runnable task) {
@@ -139,13 +139,13 @@ public final class LoopShare {
     }
 
     /** One connection's part. It owns the channel's auto-read setting. */
-    public final class Gate extends ChannelDuplexHandler {
+    public final class Valve extends ChannelDuplexHandler {
         private final Channel channel;
         private Object caller;
         private boolean wanted = true;
         private boolean parked;
 
-        private Gate(Channel channel, Object caller) {
+        private Valve(Channel channel, Object caller) {
             this.channel = channel;
             this.caller = caller;
         }

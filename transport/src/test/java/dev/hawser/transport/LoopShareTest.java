@@ -97,10 +97,10 @@ class LoopShareTest {
     @Test
     void payersTakeTurnsToWrite() {
         EmbeddedChannel channel = new EmbeddedChannel();
-        LoopShare.Gate gate = LoopShare.join(channel, "any");
+        LoopShare.Valve valve = LoopShare.join(channel, "any");
         List<String> written = new ArrayList<>();
         for (String tenant : List.of("hog", "hog", "hog", "neighbour")) {
-            gate.writeInTurn(Payer.tenant(tenant), () -> written.add(tenant));
+            valve.writeInTurn(Payer.tenant(tenant), () -> written.add(tenant));
         }
         channel.runPendingTasks();
         assertEquals(List.of("hog", "neighbour", "hog", "hog"), written);
@@ -136,16 +136,16 @@ class LoopShareTest {
 
     /** Each of the hog's reads is slow, and has another behind it. The neighbour asks once all are well under way. */
     private final class Served extends SimpleChannelInboundHandler<ByteBuf> {
-        private final LoopShare.Gate gate;
+        private final LoopShare.Valve valve;
 
-        Served(LoopShare.Gate gate) {
-            this.gate = gate;
+        Served(LoopShare.Valve valve) {
+            this.valve = valve;
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws Exception {
             int connection = bytes.readByte();
-            gate.chargeTo(connection == NEIGHBOUR ? "neighbour" : "hog");
+            valve.chargeTo(connection == NEIGHBOUR ? "neighbour" : "hog");
             if (connection == NEIGHBOUR) {
                 hogReadsWaitedFor.complete(sinceNeighbourAsked);
                 return;

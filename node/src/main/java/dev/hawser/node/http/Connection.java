@@ -51,7 +51,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final DecoderMemory decoderMemory;
     private final HttpApi api;
     private final ConnectionBuffers.Tab tab;
-    private final LoopShare.Gate gate;
+    private final LoopShare.Valve valve;
     @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded before anything else.
     private ChannelHandlerContext context;
     private final ArrayDeque<HttpObject> waiting = new ArrayDeque<>();
@@ -65,8 +65,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long deadline;
     private @Nullable Future<?> watchdog;
 
-    Connection(HttpApi api, ConnectionBuffers.Tab tab, LoopShare.Gate gate) {
-        this.gate = gate;
+    Connection(HttpApi api, ConnectionBuffers.Tab tab, LoopShare.Valve valve) {
+        this.valve = valve;
         this.api = api;
         this.tab = tab;
         decoderMemory = new DecoderMemory(tab);
@@ -128,7 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (waiting.isEmpty()) {
             decoderMemory.drained();
         }
-        gate.listen(waiting.isEmpty());
+        valve.listen(waiting.isEmpty());
     }
 
     private void accept(HttpObject part) {
@@ -161,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         checkSize(HttpUtil.getContentLength(request, 0L));
         reservation = api.pools().open(api.requestPayer(request));
         if (known) {
-            gate.chargeTo(reservation.payer());
+            valve.chargeTo(reservation.payer());
         }
         if (HttpUtil.is100ContinueExpected(request)) {
             var _ = context
@@ -219,7 +219,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void respondWhenDue(Payer payer, HttpRequest request, Response response, ByteBuf content) {
         Runnable write = () -> respond(request, response, content);
         if (content.readableBytes() > SHORT_REPLY_BYTES) {
-            gate.writeInTurn(payer, write);
+            valve.writeInTurn(payer, write);
         } else if (context.executor().inEventLoop()) {
             write.run();
         } else {
@@ -286,7 +286,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 allow(api.limits().idle());
                 Payer payer = reservation.payer();
                 var _ = rest.next().exceptionally(_ -> List.of()).thenApply(this::join)
-                        .thenAccept(next -> gate.writeInTurn(payer, () -> send(next, rest)));
+                        .thenAccept(next -> valve.writeInTurn(payer, () -> send(next, rest)));
             } else {
                 close();
             }

@@ -62,13 +62,13 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
         } else if (wait == 0) {
             shakeHands(context);
         } else {
-            gate(context).listen(false);
+            valve(context).listen(false);
             var _ = context.executor().schedule(() -> shakeHands(context), wait, TimeUnit.NANOSECONDS);
         }
     }
 
-    private static LoopShare.Gate gate(ChannelHandlerContext context) {
-        return context.pipeline().get(LoopShare.Gate.class);
+    private static LoopShare.Valve valve(ChannelHandlerContext context) {
+        return context.pipeline().get(LoopShare.Valve.class);
     }
 
     private void shakeHands(ChannelHandlerContext context) {
@@ -76,7 +76,7 @@ final class UnauthenticatedConnection extends ChannelInboundHandlerAdapter imple
             budget.start(this);
             shaking = true;
             context.pipeline().addAfter(context.name(), null, tls.get());
-            gate(context).listen(true);
+            valve(context).listen(true);
             List<Object> first = List.copyOf(early);
             early.clear();
             first.forEach(context::fireChannelRead);
