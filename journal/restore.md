@@ -65,3 +65,10 @@ S3's documentation changed three things:
 
 The SDK adds 8 MB to the tarball. A node with a folder or no archive loads none of its classes. Its mode `auto`, which a variable can choose, asks the
 metadata service for the region, and its HTTP client takes a proxy from the environment, so both are set in code.
+
+## Torture
+
+Each run had 8 cores, and ended with a restore. With trimming, the scenario and seeds 6 and 8 passed (31 faults). Seed 7 broke no rule of safety,
+and stalled a shard for 43 s. A retry of a trimmed append needed a store that lied. The Java client took its `unavailable` for a shard with no
+leader, and held every other append of that shard behind it. The refusal now says that only the archive has failed. A test with a mock covers that, and
+torture has not run since.

@@ -171,7 +171,8 @@ public sealed interface Reply {
      *
      * @param tryNode a node more likely to serve the request, or 0
      * @param version the stream's version for {@code VERSION_CONFLICT}; the node's routing version for
-     *     {@code MISROUTED}; for {@code OVERLOADED}, 1 if it is only {@linkplain #isBurst a burst}
+     *     {@code MISROUTED}; for {@code OVERLOADED}, 1 if it is only {@linkplain #isBurst a burst}; for
+     *     {@code UNAVAILABLE}, 1 if it is {@linkplain #isOfTheArchive of the archive}
      */
     record Failure(ErrorCode code, String message, int tryNode, long version) implements Reply {
         public static Failure of(ErrorCode code, String message) {
@@ -180,6 +181,15 @@ public sealed interface Reply {
 
         public static Failure burst(String message) {
             return new Failure(ErrorCode.OVERLOADED, message, 0, 1);
+        }
+
+        public static Failure ofTheArchive(String message) {
+            return new Failure(ErrorCode.UNAVAILABLE, message, 0, 1);
+        }
+
+        /** Whether this request needs an archive that fails, so that the shard may well serve others. */
+        public boolean isOfTheArchive() {
+            return code == ErrorCode.UNAVAILABLE && version > 0;
         }
 
         /** Whether the node expects to have room soon, so that a client asks it again instead of telling its caller. */

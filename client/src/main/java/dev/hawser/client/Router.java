@@ -296,8 +296,8 @@ final class Router implements NodeChannel.Observer {
         if (!call.attemptEnded(channel, unknown)) {
             return;
         }
-        if (failure.isBurst() && call.pinned == 0 && !call.probe) {
-            // The node says that this is a burst, so the same one is asked again.
+        if ((failure.isBurst() || (call.isAppend() && failure.isOfTheArchive())) && call.pinned == 0 && !call.probe) {
+            // No other node would do better, and the shard's other appends must not wait behind this one.
             call.setback = failure;
             call.hint = channel.node();
             retries.found(call);

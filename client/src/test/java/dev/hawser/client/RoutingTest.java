@@ -156,6 +156,18 @@ class RoutingTest extends ClientFixture {
     }
 
     @Test
+    void anAppendThatNeedsAFailedArchiveHoldsUpNoOther() throws InterruptedException {
+        cluster.leader = 3;
+        cluster.script = (node, request) -> node == 3 && request instanceof Request.Append append
+                && append.events().get(0).id().equals("old") ? Reply.Failure.ofTheArchive("it is down") : null;
+        CompletableFuture<Reply.Appended> old = client.appendAsync("t", "s", event("old"));
+        await(() -> cluster.got(Request.Append.class).size() > 8);
+        assertEquals(1, client.appendAsync("t", "s", event("new")).join().version());
+        cluster.script = (node, request) -> null;
+        assertEquals(2, old.join().version());
+    }
+
+    @Test
     void aReadMovesOnFromReplicasThatAreBehindUnlessItIsPinned() {
         cluster.script = (node,
                 request) -> request instanceof Request.Read && node != 3 ? refusal(ErrorCode.BEHIND) : null;

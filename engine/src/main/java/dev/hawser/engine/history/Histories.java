@@ -1,6 +1,5 @@
 package dev.hawser.engine.history;
 
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.ShardObjects;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all of a node's readers of archived history share: the caches, and the queue for the archive's threads. */
 public final class Histories {
-    public static final Reply.Failure ARCHIVE_FAILED = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+    public static final Reply.Failure ARCHIVE_FAILED = Reply.Failure.ofTheArchive(
             "this needs the archive, which has failed or has given something that does not verify");
     public static final Reply.Failure TOO_MANY = Reply.Failure.burst("too many requests wait for the archive");
 
