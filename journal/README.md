@@ -87,3 +87,4 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [A restore is a new era of the same cluster](restore.md)
 - [A way round to a leader that the client cannot reach](way-round.md)
 - [Procedures that failed when they were followed](procedures.md)
+- [Trimming, and what a replica keeps](trimming.md)

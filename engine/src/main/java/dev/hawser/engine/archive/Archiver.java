@@ -220,7 +220,8 @@ public final class Archiver {
                 publisher.publish(newest);
                 return base;
             }, base -> backlog.published = base);
-        } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS) {
+        } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS
+                && trimming.mayCut(shard)) {
             run(shard, backlog, new VolumeCutter(loop, proofs, objects, newest, committed, volumeBytes()), base -> {
                 trouble = "";
                 proposals++;

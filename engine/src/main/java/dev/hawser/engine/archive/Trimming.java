@@ -16,6 +16,7 @@ import dev.hawser.storage.Store;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ final class Trimming {
     private final BaseOffers offers;
     /** The shards whose unarchived events are as old as what is trimmed. */
     private final BitSet overdue = new BitSet();
+    /** By shard, the certificate under which there was last nothing more to trim. */
+    private final Map<Integer, Long> trimmedUnder = new HashMap<>();
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
     private int hosted;
@@ -53,8 +56,17 @@ final class Trimming {
 
     /** Whether a leader should cut a volume now, whatever its size, to give disk space back. */
     boolean isPressed(HostedShard shard) {
-        return overdue.get(shard.id)
+        return overdue.get(shard.id) || isAnyDiskFull(shard);
+    }
+
+    private boolean isAnyDiskFull(HostedShard shard) {
+        return loop.store.health() != Store.Health.OK
                 || shard.replica.log().configuration().voters().stream().anyMatch(set.host::diskFull);
+    }
+
+    /** Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. */
+    boolean mayCut(HostedShard shard) {
+        return !isAnyDiskFull(shard) || trimmedUnder.getOrDefault(shard.id, -1L) == certified(shard);
     }
 
     void eachSecond() {
@@ -93,7 +105,9 @@ final class Trimming {
 
     private void act(Asked asked, Retention.Verdict verdict) {
         overdue.set(asked.shard.id, verdict.overdue());
-        if (verdict.trimTo() > 0 && !asked.shard.isDropped()) {
+        if (verdict.trimTo() == 0) {
+            trimmedUnder.put(asked.shard.id, asked.certified);
+        } else if (!asked.shard.isDropped()) {
             trimmer.trim(asked.shard, verdict.trimTo());
         }
     }

@@ -19,8 +19,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +155,17 @@ public final class History implements StoreReads {
         }
         List<String> archived = withHeads(stored,
                 pages -> StreamHead.names(pages, stored.base(), tenantId, from, limit));
-        return Stream.concat(names.stream(), archived.stream()).distinct()
+        // The index keeps every name, also those of a forged log that a base has replaced.
+        Set<String> proved = new HashSet<>(archived);
+        Predicate<String> exists = name -> proved.contains(name)
+                || head(shard, UnsequencedAppend.streamKey(tenantId, name)).version() > 0;
+        List<String> local = names.stream().filter(exists).toList();
+        for (int asked = limit; local.size() < limit && names.size() == asked;) {
+            asked *= 2;
+            names = store.streams(shard, tenantId, from, asked);
+            local = names.stream().filter(exists).toList();
+        }
+        return Stream.concat(local.stream(), archived.stream()).distinct()
                 .sorted(Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned))
                 .limit(limit).toList();
     }

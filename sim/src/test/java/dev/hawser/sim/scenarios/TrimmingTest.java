@@ -25,6 +25,7 @@ import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -276,6 +277,32 @@ class TrimmingTest {
             s.recover();
             assertEquals(11, s.read(emptied, null).events().size());
         });
+    }
+
+    @Test
+    void disksThatFilledDuringAnOutageEmptyByThemselves() {
+        play(s -> {
+            trimAll(s, 5);
+            s.world.archive.set(Fault.DOWN, 1);
+            members(s).forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + (600 << 10)));
+            Machine leader = s.leader(members(s));
+            int written = 0;
+            while (s.ask(leader, s.newAppend(Request.Append.ANY_VERSION, 2000)) instanceof Reply.Appended) {
+                written++;
+            }
+            assertTrue(written > 100);
+            s.until("a disk is full", () -> members(s).stream().anyMatch(TrimmingTest::isFull));
+            s.run(5 * SECOND);
+
+            s.world.archive.heal();
+            s.within(120 * SECOND, "every disk has room", () -> members(s).stream().noneMatch(TrimmingTest::isFull));
+            trimAll(s, 5);
+            assertTrue(s.read(leader, null).head() >= written + 11);
+        });
+    }
+
+    private static boolean isFull(Machine machine) {
+        return machine.boot().store().health() == Store.Health.FULL;
     }
 
     @Test

@@ -14,6 +14,7 @@ public final class DiskState {
     private final Ballast ballast;
     private volatile @Nullable Failure failure;
     private volatile boolean shortOfSpace;
+    private volatile boolean roomWanted;
     private volatile long spareBytes;
     private long writtenSinceCheck;
 
@@ -82,6 +83,11 @@ public final class DiskState {
         return disk.freeBytes() - bytes >= reserveBytes / 4;
     }
 
+    /** Giving space back takes a little first. The next check gives up some ballast for that, but never over half. */
+    public void wantRoom() {
+        roomWanted = true;
+    }
+
     // Only the log's writer calls the rest.
 
     public void wrote(long bytes) throws IOException {
@@ -92,6 +98,10 @@ public final class DiskState {
     }
 
     public void checkSpace() throws IOException {
+        if (roomWanted && ballast.heldBytes() > ballast.wholeBytes() / 2) {
+            ballast.releaseSlice();
+        }
+        roomWanted = false;
         writtenSinceCheck = 0;
         long free = disk.freeBytes();
         spareBytes = free + ballast.heldBytes() - ballast.wholeBytes() / 2;

@@ -71,7 +71,7 @@ public final class LogStore implements Store {
                 address -> background.mender.found(address, address + 1));
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, settings);
-        trims = new LogTrims(disk, files, log, catalog, reader);
+        trims = new LogTrims(disk, state, files, log, catalog, reader);
         synced = log.synced();
         recordWriter.open(recovery);
     }

@@ -6,6 +6,7 @@ import dev.hawser.storage.Trims;
 import dev.hawser.storage.catalog.Catalog;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.DiskState;
 import dev.hawser.storage.disk.WholeFiles;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
@@ -18,7 +19,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** See {@link Trims}. */
-record LogTrims(Disk disk, LogFiles files, Log log, Catalog catalog, StoreReader reader) implements Trims {
+record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog,
+        StoreReader reader) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
     private static final int SAMPLES = 8;
@@ -72,7 +74,12 @@ record LogTrims(Disk disk, LogFiles files, Log log, Catalog catalog, StoreReader
 
     @Override
     public void keep(int shard, ObjectId object, byte[] bytes) throws IOException {
-        WholeFiles.replace(disk, name(shard, object), bytes);
+        try {
+            WholeFiles.replace(disk, name(shard, object), bytes);
+        } catch (Disk.FullException e) {
+            state.wantRoom();
+            throw e;
+        }
     }
 
     @Override

@@ -101,6 +101,9 @@ public final class Compactor {
         try {
             return current.step();
         } catch (Disk.FullException e) {
+            if (current.trims) {
+                state.wantRoom();
+            }
             close();
             throw e;
         }
