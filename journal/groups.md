@@ -68,7 +68,7 @@ The HTTP caller is Python and parses each page; the command's times include its 
 | List, with lag | 33-63 | 26-28 | 10-26 | 21-26 | 790-847 | 837-1,033 |
 | Reset | 14-29 | 7-10 | 9-45 | 6-7 | 728-758 | 785-907 |
 
-Java's group beats its feed only because it ran later, on warm code. The widest gap is a group over HTTP, at 1.8 times the
+Java's group beats its feed, probably because it ran later, on warm code. The widest gap is a group over HTTP, at 1.8 times the
 plain feed. Each batch there waits for a read and a save of the position; saving beside the next fetch is the next thing to try.
 
 Two `read --group` processes, with an append every 10 ms or so, three runs each:
@@ -81,3 +81,8 @@ Two `read --group` processes, with an append every 10 ms or so, three runs each:
 | SIGSTOP | 5.0-5.1 s | 23-25 |
 
 An idle group of two saved nothing in 15 s. A group over all tenants, on thousands of shards, has not been measured.
+
+Five runs of `torture` with a group made 45 late saves, all refused, and skipped no event. Three passed: seeds 7301 and 7302,
+and `crashes` with 7305. Seed 7303 failed because the rig could not bind a new node's port, on a machine whose outgoing ports
+overlap the spare ones. Seed 7304, with an archive, failed because the audit did not read back what it wrote before the
+restore, which it now does. Neither was run again.
