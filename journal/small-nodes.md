@@ -48,4 +48,4 @@ boxes the rehearsal's six nodes overloaded the core, so the record was not of a 
 
 On 60 boxes some seconds had a p99 of 1 to 2.5 s. We suspected `FairQueue`: a longer pause makes commits slower than its target, which shrinks a heavy tenant's window to 32 appends.
 With a four times wider window switched on every other 20 s, and a third of each core taken, the longest wait in the queue was 44 ms without it and 0 with it. The standard load
-spreads a heavy tenant over many leaders, so none of them needs a wide window.
+spreads a heavy tenant over many leaders, so we concluded that none of them needs a wide window. That was the wrong guess: [on 60 boxes they did](sixty-boxes.md).
