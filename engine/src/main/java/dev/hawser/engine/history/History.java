@@ -8,6 +8,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -80,6 +81,15 @@ public final class History implements StoreReads {
         SealedBatch run = store.run(shard, index);
         ArchivedLog archived = run == null ? holding(shard, index) : null;
         return archived == null ? run : archived.run(index);
+    }
+
+    /**
+     * The same for a reader of every entry. It reads many at once, and only this shard's: through the cache, a shard's entries
+     * bring in all of their neighbours.
+     */
+    public @Nullable SealedBatch scan(int shard, long index) {
+        Run run = store.copy(shard, index);
+        return run != null ? run.batch() : run(shard, index);
     }
 
     /** Entries from a trimmed index on, as a member can be sent them. Null if that index is not trimmed. */

@@ -13,7 +13,6 @@ import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.history.Histories;
-import dev.hawser.engine.history.History;
 import dev.hawser.engine.replicas.RequestRefusedException;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
@@ -46,6 +45,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Serves receipts, and the parts that an export is made of. None of it writes anything. */
 public final class ProofOperations {
@@ -53,7 +53,7 @@ public final class ProofOperations {
     /** A page ends with the entry that takes it past 1 MiB, and is copied once. */
     private static final int PAGE_BYTES = 4 << 20;
     /** Others' entries fill a page slowly, and a cold one can take seconds to read. A scan can rest only between pages. */
-    private static final long PAGE_NANOS = 100_000_000;
+    private static final long PAGE_NANOS = 300_000_000;
     /** JSON may spell a byte in six, and the text is copied twice on its way out. */
     private static final int RECEIPT_BYTES_PER_BYTE = 20;
 
@@ -184,7 +184,7 @@ public final class ProofOperations {
         Operations.reserveProof();
         return await(Operations.inTurn(PAGE_BYTES, () -> engine.histories().read(payer, history -> {
             long began = System.nanoTime();
-            return ExportPage.encode(index -> batch(history, shard, index), tenant.id(), first, last,
+            return ExportPage.encode(index -> held(history.scan(shard, index), shard), tenant.id(), first, last,
                     () -> System.nanoTime() - began < PAGE_NANOS);
         })));
     }
@@ -200,8 +200,7 @@ public final class ProofOperations {
         }
     }
 
-    private static SealedBatch batch(History history, int shard, long index) {
-        SealedBatch batch = history.run(shard, index);
+    private static SealedBatch held(@Nullable SealedBatch batch, int shard) {
         if (batch == null) {
             throw refusal(ErrorCode.UNAVAILABLE, "shard " + shard + " has left this node");
         }

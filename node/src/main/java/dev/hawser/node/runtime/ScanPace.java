@@ -33,11 +33,13 @@ final class ScanPace implements FairExecutor.Pace {
 
     @Override
     public void run(Runnable work, Runnable rested) {
+        MachineLoad before = machine.get();
         long began = THREADS.getCurrentThreadCpuTime();
         try {
             work.run();
         } finally {
-            long rest = restNanos(THREADS.getCurrentThreadCpuTime() - began, machine.get());
+            // The page itself fills the core, so the machine is judged by what it had to spare before.
+            long rest = restNanos(THREADS.getCurrentThreadCpuTime() - began, before);
             if (rest > 0) {
                 var _ = timer.schedule(rested, rest, TimeUnit.NANOSECONDS);
             } else {
