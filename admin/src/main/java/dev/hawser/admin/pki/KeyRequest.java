@@ -5,8 +5,12 @@ import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A node's next public keys, and the {@code https-names} that it wants certified beside its hosts. */
@@ -36,6 +40,17 @@ public record KeyRequest(PublicKeys keys, List<String> names) {
             throw new IllegalArgumentException("names under " + Identity.HTTPS_DOMAIN + " are Hawser's own");
         }
         return name;
+    }
+
+    /** Leaves out other nodes' hosts. With a certificate for one, a node on the path could take that node's callers and their keys. */
+    public KeyRequest without(Collection<String> othersHosts) {
+        Set<String> taken = othersHosts.stream().map(KeyRequest::canonical).collect(Collectors.toSet());
+        return new KeyRequest(keys, names.stream().filter(name -> !taken.contains(canonical(name))).toList());
+    }
+
+    private static String canonical(String host) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+        return address != null ? address.getHostAddress() : host.toLowerCase(Locale.ROOT);
     }
 
     /** Without names it is the keys alone, which is all that an earlier release reads. */

@@ -47,7 +47,8 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            KeyRequest next = KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0]));
+            KeyRequest next = Rotation.allowed(topology,
+                    KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0])));
             NodeStatus report = WireReader.leading(ask(admin, topology, client, AdminClient.STATUS, new byte[0]),
                     NodeStatus::read);
             long rankInUse = Rotation.rankInUse(topology, node, report);

@@ -65,6 +65,14 @@ final class Rotation {
         return possible ? rank : 0;
     }
 
+    /** What may be certified of a node's request. Its own hosts are added to any. */
+    static KeyRequest allowed(Topology topology, KeyRequest request) {
+        return request.names().isEmpty()
+                ? request
+                : request.without(
+                        topology.members().stream().flatMap(node -> Authority.hostsOf(node.spec()).stream()).toList());
+    }
+
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
     static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, KeyRequest request) {
         int epoch = node.nextEpoch(rankInUse);
@@ -90,6 +98,7 @@ final class Rotation {
             if (request == null || report == null) {
                 unissued.add(id);
             } else {
+                request = allowed(status.topology(), request);
                 IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), request);
                 names.addAll(request.names());
                 unissued.remove(id);

@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SparePorts {
     /** Below the range that systems use for outgoing connections. */
     private static final int FIRST = 10_000;
-    private static final int COUNT = 10_000;
+    private static final int COUNT = 6_000;
     private static final int KEPT = 1024;
 
     private static final Deque<DatagramSocket> HELD = new ArrayDeque<>();
