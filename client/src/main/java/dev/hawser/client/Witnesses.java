@@ -49,7 +49,8 @@ final class Witnesses {
 
     /** Also renews the lease, when that is due. */
     Rounds.Verdict judge(int shard, Identity node) {
-        long key = (long) Shards.ordinal(shard) * Integer.MAX_VALUE + node.node();
+        // The map probes linearly and does not stir its keys. Multiplying by an odd number does, and keeps them distinct.
+        long key = ((long) Shards.ordinal(shard) * Integer.MAX_VALUE + node.node()) * 0x9E3779B97F4A7C15L;
         Grant grant = grants.get(key);
         if (grant != null && grant.view.equals(rounds.view()) && grant.revision == routingTable.revision()
                 && grant.rank == node.rank() && rounds.clock.nanos() - grant.until < 0) {
