@@ -116,6 +116,30 @@ Counting an ack later is the same as the network delaying it. Three planted bugs
 - We expected to halve the leader. Its profile stayed flat: no line costs more than 0.7 µs.
 - We expected reading a block's index cells ahead to halve adding rows. It made no difference that we could measure.
 
+## Beside the last release
+
+Commit `0fa78fa4` and `48d06e0` ran in turn, three times, on one 32-core machine. The newer build has many other changes too, so this
+does not price the passes. Each load had 2 s of warm-up and 8 s measured, in the table's order, on one new cluster in memory and then one on
+disk. Each cell has the three runs. The floor ran before each run of the release.
+
+| | The last release | This build |
+|---|---|---|
+| In memory, no reads: CPU in µs at 80,000, the first load | 155, 148, 158 | 180, 171, 172 |
+| At 100,000, flat. The floor took 56, 53 and 53. | 134, 129, 135 | 147, 141, 143 |
+| Its p99 in ms. The floor's was 14, 9 and 13. | 20, 17, 18 | 27, 29, 15 |
+| At 100,000, skewed: CPU | 163, 129, 136 | 141, 138, 148 |
+| Its p99 | refusals, 15, 20 | 54, 16, 24 |
+| On disk, with reads: served of 60,000, skewed | all | **28,000, 26,000, 22,000** |
+| The same, flat | all, 51,000, all | **11,000, 11,000, 8,000** |
+| HTTPS at 30,000: p99 | 26, 51, 15 | 25, 45, 48 |
+| At 2,000: p50 / p99 | 1.9 / 3.5, 1.9 / 4.7, 1.8 / 3.4 | 1.8 / 4.7, 1.9 / 4.9, 1.9 / 5.3 |
+
+**So the whole build is 7% dearer at 100,000 than the last release, and every target on this machine is missed.** The index now also holds
+stream names, and these short runs leave the compiler busy. We did not divide the difference among those and the other changes.
+
+**With reads at 60,000 it collapsed.** Calls took seconds and were refused, with no election and no wrong answer. The load
+process took about three cores, half as much again as with the release, while the nodes took less.
+
 ## What is left
 
 - A shard's steady state in one row of a node-wide array, shared by the replica and the catalog, was not tried. It could save the 5 µs or so of reading ahead.
