@@ -138,7 +138,8 @@ disk. Each cell has the three runs. The floor ran before each run of the release
 stream names, and these short runs leave the compiler busy. We did not divide the difference among those and the other changes.
 
 **With reads at 60,000 it collapsed.** Calls took seconds and were refused, with no election and no wrong answer. The load
-process took about three cores, half as much again as with the release, while the nodes took less.
+process took about three cores, half as much again as with the release, while the nodes took less. A profile of the client found the cause. Its leases were in a map that
+probes linearly, under keys that nearly all collided, and reads use five times as many of them as appends do. The keys are now spread.
 
 ## What is left
 
