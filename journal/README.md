@@ -65,6 +65,9 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Few leaders, and quicker failover](few-leaders.md)
 - [The first seconds of a slow disk](slow-disk.md)
 - [Small boxes, and many of them](scale.md)
+- [What a small node pays for](small-nodes.md)
+- [Sixty boxes through the fault script](sixty-boxes.md)
+- [Rotating keys under 7,200 connections](rotation-under-load.md)
 - [Runs of the simulator and of torture](runs-of-the-checks.md)
 - [Runs of the store alone](runs-of-the-store.md)
 - [Runs on one machine](runs-on-one-machine.md) and [runs at scale](runs-at-scale.md): the runs behind the manual's figures, and every figure of release 0.1.0

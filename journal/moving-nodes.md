@@ -31,7 +31,7 @@ Certifying the old key again would need its public half from a node that may be 
 The price is a second step for a node that was down when it moved.
 
 `https-names` rides on the node's answer to `next-keys`. A separate call could fail by itself, and the rotation would then drop the names silently. It is the node's word, so a
-stolen node can ask for any name; the command prints them, and the name constraints that retire a key exclude its whole certificate. Keeping the names in the
+stolen node can ask for any name but another node's host, and so for a DNS alias of one; the command prints them, and the name constraints that retire a key exclude its whole certificate. Keeping the names in the
 directory would close that, at the cost of a second place to set them.
 
 ## A list that is never silently stale

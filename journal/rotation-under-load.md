@@ -13,5 +13,7 @@ such a key, and drops every confirmation that one gave. So each had no connectio
 | A message that tells clients to renew | Smoothest, but a new message, and no help to the last release's clients. |
 | **The node closes its old connections one by one, and only then reports that the new key is in use** | Chosen. Each caller pays one handshake, and no lease lapses. |
 
+[On 60 boxes](sixty-boxes.md) the rotation's worst second fell from a p99 of 3,850 ms to 635 to 1,270 in five runs, and it took 18 to 22 s in place of 15.
+
 The report is what retires the old key, so a rotation takes up to 9 s longer. A revocation waits for nothing. A connection that has given an order is left to the old sweep, since the command that
 rotates may be using it.

@@ -32,7 +32,7 @@ interrupts about 36%. So over half of what is used is packets, and six in ten of
 ## A start-up cache trained under load: no gain
 
 An earlier trial had a node warm in 7 to 11 s with a cache from a real node, against 18 to over 35. We built `hawser node train`, which ran the usual rehearsal
-and then 45 s of the standard load, with a node's compiler flags. It is the commit "Try a start-up cache that is trained under load". Five of ten boxes were trained, and all started cold under the full load.
+and then 45 s of the standard load, with a node's compiler flags. It is commit `309a3b01`. Five of ten boxes were trained, and all started cold under the full load.
 
 | Share of a core, %, in each 10 s | Trained | Not trained |
 |---|---|---|
