@@ -141,6 +141,14 @@ stream names, and these short runs leave the compiler busy. We did not divide th
 process took about three cores, half as much again as with the release, while the nodes took less. A profile of the client found the cause. Its leases were in a map that
 probes linearly, under keys that nearly all collided, and reads use five times as many of them as appends do. The keys are now spread.
 
+Commit `5c6d1f61` then ran by itself, three times, and refused nothing at 60,000. The release's figures are from the runs above, on another machine.
+
+| At 60,000 with reads | The last release | With the keys spread |
+|---|---|---|
+| p99 in ms, skewed | 22, 22, 19 | 33, 62, 31 |
+| Flat | 137, refusals, 23 | 78, 442, 19 |
+| CPU in µs: nodes; the load | 197 to 217; 33 to 37 | 215 to 237; 36 to 39 |
+
 ## What is left
 
 - A shard's steady state in one row of a node-wide array, shared by the replica and the catalog, was not tried. It could save the 5 µs or so of reading ahead.
