@@ -66,9 +66,13 @@ final class Jobs {
     }
 
     List<Event> events(SplittableRandom random) {
+        return events("", random);
+    }
+
+    List<Event> events(String idPrefix, SplittableRandom random) {
         List<Event> events = new ArrayList<>();
         for (int count = random.nextInt(8) == 0 ? 2 + random.nextInt(3) : 1; count > 0; count--) {
-            String id = Integer.toString(caller.recorder.source(), 36) + "-" + serial.incrementAndGet();
+            String id = idPrefix + Integer.toString(caller.recorder.source(), 36) + "-" + serial.incrementAndGet();
             if (random.nextBoolean()) {
                 events.add(Event.json(id, "Counted", Long.toString(random.nextLong())).withMetadata(metadata(random)));
             } else {

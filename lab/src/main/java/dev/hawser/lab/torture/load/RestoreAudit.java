@@ -23,6 +23,8 @@ import java.util.function.Predicate;
 public final class RestoreAudit {
     private static final int AT_ONCE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** Only an id above all of its stream's needs no archive. A fault may have written a UUID, and longer is greater. */
+    private static final String GREATEST_IDS = "written-while-the-archive-is-not-mounted-";
 
     private record Tail(long kept, List<Event> lost, String lostToken) {}
 
@@ -35,7 +37,7 @@ public final class RestoreAudit {
         FinalAudit audit = new FinalAudit(caller, PATIENCE);
         Parallel.forEach(AT_ONCE, accounts, account -> {
             long kept = account.version();
-            List<Event> events = jobs.events(new SplittableRandom());
+            List<Event> events = jobs.events(GREATEST_IDS, new SplittableRandom());
             audit.write(account, events);
             audit.readFrom(account, kept + 1);
             tails.put(account, new Tail(kept, events, Objects.requireNonNull(account.token())));
