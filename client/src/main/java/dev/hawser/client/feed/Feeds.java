@@ -175,7 +175,10 @@ public final class Feeds {
         return read == null ? null : new FeedScope(read.feed().tenant(), read.feed().stream());
     }
 
-    /** A cursor for the feed of this event's stream, just before the append that wrote it. */
+    /**
+     * A cursor for the feed of this event's stream, just before the append that wrote it. Unlike a page's, it cannot tell
+     * that a restore has lost the event, so use it at once, and store only the cursors that the feed returns.
+     */
     public String cursorAtAppend(StoredEvent event) {
         Cursor cursor = parse(null, FeedScope.ofStream(event.tenant(), event.stream()), 1);
         cursor.moveTo(Cursor.Place.after(0, new Anchor(event.index() - 1, Anchor.UNKNOWN)));
