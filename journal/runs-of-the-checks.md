@@ -157,3 +157,53 @@ node's own directory, so past members that linger in an old term might make it d
 | `BudgetTest`, `BalanceTest` | Their bounds and times follow constants that were changed on purpose: a share that was doubled, and a slower balancer. |
 
 With these narrowed, the system needed no change.
+
+## After the archive, roles and passes over a block
+
+### The review
+
+All that landed after 652e4e72 was read for wrong answers, losses and leaks. Two faults were shown by a script, and fixed.
+
+| Found | |
+|---|---|
+| `TermAudit` counted the members that the directory knew. Those who had left, and lingered in their last term, could make each new member drop a true log. | It now takes a majority of every generation that may be in force. The script plays the lingering members' acks. |
+| A replica took an entry that it could not read, in a damaged spilled run, for one that differs from a base's end. It would have given up acked entries after it, and still counted as recovered. | Such a replica takes no base. The script shows the decision, and not the loss. |
+| A replica that a base had freed of a forged log kept that log's stream names, and could not list its tenant. | The listing leaves out names without a head. Not scripted. |
+| A node could have any name certified for HTTPS, also another node's host. | Other nodes' hosts are refused. Any other name is still on the node's word. |
+| `Feeds.cursorAtAppend` gives a cursor without a fingerprint. If a restore loses its event and the log grows past it, the feed goes on with no `lost_in_restore`. | Open: an event does not carry its hash. The method says so. |
+| A warrant does not expire, so whoever was sent one can read that node's status until the authority is rotated. | Open. |
+| Tunnels need no key, so any holder of a profile can use up a member's, and deny others their way round. | Open. |
+
+Nothing was found in certificates, lookups across a trim, the replay of a base, eras and tokens, provisioners' reach, freezes, `RecentSteps`,
+the leader that waits out a loss of all its peers, or the counting of a block's acks together.
+
+| Changed test | Verdict |
+|---|---|
+| `OneOrder`'s excuse for true entries before a forged tail | Wider, and rightly: it holds at one machine, while that has a forged tail and has not heard of the retirement. |
+| Torture's proxies in processes of their own | As strict. They removed pauses that no history recorded, and no rule changed. |
+| `StrainTest`, isolated for 4 s | As strict. It must outlast the leaders' wait, and still requires 1 to 256 campaigns. |
+| `KeyFaultsTest`, with a report held for 1.5 s | It fails if the directory waits a fifth as long. |
+| `PassTest`'s order on its held connection | As strict. Without it the connection would be moved early, which would hide a missing close. |
+| `AdmissionTest` at 80% | One more case under the same bound. |
+| The audit's label in `MembershipTest` and `RotationTest` | Weaker: any admin credential would have passed. They name the credential again. |
+
+### Commit e7fde438
+
+**No rule of safety was broken.** The runs are those of 652e4e72, with the archive added.
+
+| Run | Seeds | Result |
+|---|---|---|
+| Torture on 8 cores: `crashes`, `quick`, `archive`, and eight runs of 120 to 200 s, three of them with an archive | 820031701 to 820032202 | Passed: 229 faults, 968,301 appends acknowledged, four restores |
+| Simulator: 4,000 plain, 2,000 with clients, 2,000 with a thief, 1,000 hostile | from 820321100000 | Passed |
+| Simulator: 1,000 with an archive | from 820317300000 | 820317300069 fails, below |
+| Five one-core machines, 500 appends a second | 820001 | Passed: 231,808 acknowledged |
+| The upgrade from 48d06e0, 400 a second from each release's client | 820002, 820003 | Passed: 395,168 acknowledged |
+| On 77b98411: torture with an archive, for 120 s and for 75 s | 821032038, 7 | The first passed. The second failed, below |
+| On 83daa7dd with that audit mended: seed 7 again, and four new runs of 60 s, two with an archive | 7, 822031774 to 822032233 | Passed: 70 faults, 151,307 acknowledged |
+
+The clients gave up on appends only around the outages of a majority. All ten disks verified, with equal counts of events among each cluster's members.
+
+| Found | |
+|---|---|
+| Seed 820317300069: a read is not answered within 30 s of the end | It is answered rightly after 36 s, while the store is slow. A node sets no deadline on a read that waits for the archive; only the caller does. Open, and the check is unchanged. |
+| Torture's seed 7: an append needs the archive, which the audit of a restore has unmounted | A flood had given that stream a UUID, so each shorter id might have been archived, as documented. With no append there was no lost token, and two more complaints followed. The audit's ids are now longer than any other. |
