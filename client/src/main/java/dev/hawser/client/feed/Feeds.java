@@ -176,12 +176,16 @@ public final class Feeds {
     }
 
     /**
-     * A cursor for the feed of this event's stream, just before the append that wrote it. Unlike a page's, it cannot tell
-     * that a restore has lost the event, so use it at once, and store only the cursors that the feed returns.
+     * A cursor for the feed of this event's stream, just before the append that wrote it. It asks the shard for that place's
+     * hash, which binds the cursor to the log's present history.
      */
     public String cursorAtAppend(StoredEvent event) {
-        Cursor cursor = parse(null, FeedScope.ofStream(event.tenant(), event.stream()), 1);
-        cursor.moveTo(Cursor.Place.after(0, new Anchor(event.index() - 1, Anchor.UNKNOWN)));
+        scheduler.requireMayBlock();
+        FeedScope scope = FeedScope.ofStream(event.tenant(), event.stream());
+        Anchor before = new Anchor(event.index() - 1, Anchor.UNKNOWN);
+        Reply reply = await(await(shardsOf(scope)).ask(Cursor.Place.after(0, before), 0, 0));
+        Cursor cursor = parse(null, scope, 1);
+        cursor.moveTo(Cursor.Place.after(0, expect(Reply.FeedPage.class, reply).anchorAt(before.index())));
         return cursor.text();
     }
 

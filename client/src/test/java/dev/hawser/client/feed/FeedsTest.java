@@ -169,6 +169,19 @@ class FeedsTest {
     }
 
     @Test
+    void aCursorAtAnAppendIsRefusedOnceAnotherHistoryHasGrownPastIt() {
+        FakeShards shards = new FakeShards(1);
+        IntStream.range(0, 3).forEach(i -> shards.append("acme", "a", 1));
+        Feeds feeds = shards.feeds("c");
+        String cursor = feeds.cursorAtAppend(shards.append("acme", "a", 1).get(0));
+        shards.restore(0, 1);
+        IntStream.range(0, 5).forEach(i -> shards.append("acme", "a", 1));
+        assertEquals(ErrorCode.BAD_TOKEN,
+                assertThrows(HawserException.class, () -> feeds.page(FeedScope.ofStream("acme", "a"), cursor, 10))
+                        .code());
+    }
+
+    @Test
     void scopesChooseTheirEventsAndLeaveOutPositions() {
         FakeShards shards = new FakeShards(1);
         shards.append("acme", "a", 2);
