@@ -12,7 +12,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.wire.WireReader;
@@ -157,7 +157,7 @@ public final class AdminClient {
      * It fails unless that copy is on the node's disk, where a power loss cannot take it back, and holds {@code known} if
      * that is given.
      */
-    public CompletableFuture<DirectoryMark> storedMark(int node, Optional<Position> known) {
+    public CompletableFuture<DirectoryMark> storedMark(int node, Optional<LogPosition> known) {
         WireWriter body = new WireWriter().bool(known.isPresent());
         known.ifPresent(position -> position.write(body));
         return mark(node, body.toBytes());
@@ -169,9 +169,9 @@ public final class AdminClient {
     }
 
     /** A member's position at an index of the directory's log. Empty from one that is below the second level. */
-    public CompletableFuture<Optional<Position>> position(int node, long index) {
+    public CompletableFuture<Optional<LogPosition>> position(int node, long index) {
         return client.withTimeout(PATIENCE).callAsync(node, POSITION, new WireWriter().number(index).toBytes())
-                .thenApply(bytes -> Optional.of(WireReader.leading(bytes, Position::read)))
+                .thenApply(bytes -> Optional.of(WireReader.leading(bytes, LogPosition::read)))
                 .exceptionallyCompose(failure -> code(failure) == ErrorCode.BAD_REQUEST
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

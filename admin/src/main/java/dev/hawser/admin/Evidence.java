@@ -5,7 +5,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -89,7 +89,7 @@ public final class Evidence {
     }
 
     /** A committed position, as a majority gives it. Empty below the second level, where bundles pin none. */
-    public Optional<Position> position(long index) {
+    public Optional<LogPosition> position(long index) {
         return position(index, PATIENCE);
     }
 
@@ -99,11 +99,11 @@ public final class Evidence {
         return pastFirstLevel;
     }
 
-    private Optional<Position> position(long index, Duration patience) {
+    private Optional<LogPosition> position(long index, Duration patience) {
         Deadline deadline = new Deadline(patience);
         do {
             DirectoryQuorum quorum = calls.quorum();
-            Optional<Optional<Position>> agreed = quorum.agreed(Calls.await(Answers.until(quorum.members(),
+            Optional<Optional<LogPosition>> agreed = quorum.agreed(Calls.await(Answers.until(quorum.members(),
                     node -> calls.position(node, index), given -> quorum.agreed(given).isPresent(), Duration.ZERO))
                     .given());
             if (agreed.isPresent()) {

@@ -10,13 +10,14 @@ import java.util.Set;
  * Why a shard takes no writes, and what brings it back. Shards that are down for the same reason have equal outages.
  *
  * @param missing members that did not answer
- * @param unsure members that have restarted, and cannot tell whether their disks are old copies
- * @param blank members that know they have lost data
+ * @param unverified members that have restarted, and cannot tell whether their disks are old copies
+ * @param lostData members that know they have lost data
  * @param lacking how many more recovered members a majority takes
  * @param full members whose disks are full, if no majority is lacking and yet too few have room
  * @param silentLeader a leader that its members hear and that did not answer here, or 0
  */
-record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure, List<Integer> blank, int lacking,
+record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unverified, List<Integer> lostData,
+        int lacking,
         List<Integer> full, int silentLeader) {
     static Outage of(ClusterStatus status, ShardStatus shard) {
         Outage worst = despiteAMajority(status, shard);
@@ -30,7 +31,7 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure
                     boolean gone = status.topology().hasNode(node) && status.topology().node(node).removed();
                     (gone ? outage.removed : outage.missing).add(node);
                 } else if (!replica.isRecovered()) {
-                    (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.blank : outage.unsure).add(node);
+                    (replica.recoveryStatus() == RecoveryStatus.EMPTY ? outage.lostData : outage.unverified).add(node);
                 }
             }
             worst = outage.lacking > worst.lacking ? outage : worst;
@@ -58,8 +59,8 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure
         List<String> causes = new ArrayList<>();
         describe(causes, "no answer from ", missing, "");
         describe(causes, "", removed, " removed");
-        describe(causes, "", unsure, " restarted and unsure");
-        describe(causes, "data lost on ", blank, "");
+        describe(causes, "", unverified, " restarted and unverified");
+        describe(causes, "data lost on ", lostData, "");
         return String.join("; ", causes);
     }
 
@@ -71,19 +72,19 @@ record Outage(List<Integer> missing, List<Integer> removed, List<Integer> unsure
             return "If its peers cannot reach its client port either, another member takes over in seconds."
                     + " Otherwise check the network from here.";
         }
-        if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unsure.size() >= lacking)) {
+        if (lacking == 0 || (missing.isEmpty() && removed.isEmpty() && unverified.size() >= lacking)) {
             return "An election should end this in seconds. If it does not, check the network between the members.";
         }
         String start = missing.isEmpty() ? "" : "Start " + Names.nodes(missing) + ". ";
         String otherwise = missing.isEmpty() ? "If" : "Failing that, and if";
-        if (unsure.size() >= lacking) {
-            return start + otherwise + " no disk of " + Names.nodes(unsure)
-                    + " was restored from a copy, run `hawser node vouch " + Names.arguments(unsure) + "`.";
+        if (unverified.size() >= lacking) {
+            return start + otherwise + " no disk of " + Names.nodes(unverified)
+                    + " was restored from a copy, run `hawser node vouch " + Names.arguments(unverified) + "`.";
         }
-        if (unsure.size() + blank.size() >= lacking) {
-            return start + "Put back the disks of " + Names.nodes(blank) + " if you can. To go on without what they"
+        if (unverified.size() + lostData.size() >= lacking) {
+            return start + "Put back the disks of " + Names.nodes(lostData) + " if you can. To go on without what they"
                     + " held, which may include acknowledged events, run `hawser node vouch --accept-loss "
-                    + Names.arguments(blank) + "`.";
+                    + Names.arguments(lostData) + "`.";
         }
         return missing.isEmpty() ? "Too many members were removed by force for it to recover." : start.strip();
     }

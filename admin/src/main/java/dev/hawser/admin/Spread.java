@@ -2,7 +2,7 @@ package dev.hawser.admin;
 
 import dev.hawser.directory.topology.StaleMajorities;
 import dev.hawser.directory.topology.Topology;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +21,7 @@ public final class Spread {
     private final AdminClient calls;
     private final long index;
     /** A false copy may be as long as the true one. */
-    private final Optional<Position> position;
+    private final Optional<LogPosition> position;
     private Set<Integer> unheard;
 
     /** Nodes that are {@code cutOff} by the order will never hear of it, and are not asked. */

@@ -47,7 +47,7 @@ class ClusterDiagnosisTest {
                 .topology();
     }
 
-    /** Each shard is led by its first sure member, if a majority is sure. */
+    /** Each shard is led by its first recovered member, if a majority is recovered. */
     private ClusterStatus status() {
         Predicate<Integer> isRecovered = node -> !down.contains(node) && !recoveryStatuses.containsKey(node);
         Map<Integer, NodeStatus> reports = new HashMap<>();
@@ -165,7 +165,7 @@ class ClusterDiagnosisTest {
         restart(RecoveryStatus.UNVERIFIED, 1, 2, 3, 4);
         down.add(5);
         assertEquals(new Finding(Finding.Level.DOWN,
-                "No writes to the directory and shards 0-7: no answer from node 5; nodes 1-4 restarted and unsure.",
+                "No writes to the directory and shards 0-7: no answer from node 5; nodes 1-4 restarted and unverified.",
                 "Start node 5. Failing that, and if no disk of nodes 1-4 was restored from a copy, run"
                         + " `hawser node vouch 1 2 3 4`."),
                 status().findings().getFirst());

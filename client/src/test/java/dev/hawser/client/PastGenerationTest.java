@@ -10,7 +10,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.Retirements;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.quorum.Ballot;
@@ -128,7 +128,7 @@ class PastGenerationTest extends ClientFixture {
                 Configuration.nodesOf(FOUNDERS, incoming).stream().map(node -> new Configuration.Member(node, 0, 0))
                         .toList());
         ControlEntry controlEntry = new ControlEntry(configuration, 0, new ElectionCertificate(
-                new Ballot(Shards.DIRECTORY, 1, false, 1, 7, Position.origin(id(), Shards.DIRECTORY),
+                new Ballot(Shards.DIRECTORY, 1, false, 1, 7, LogPosition.origin(id(), Shards.DIRECTORY),
                         new Electorate(0, 0)),
                 List.of()));
         Header header = new Header(Shards.DIRECTORY, 1, 1, Hash.ZERO, Hash.ZERO, controlEntry.digest());

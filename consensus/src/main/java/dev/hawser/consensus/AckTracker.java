@@ -30,7 +30,7 @@ final class AckTracker {
     private record Ahead(Ack oldest, @Nullable Ack newest) {}
 
     /** The seats that have stood aside for the term's first entry, and those of them that are empty. */
-    private record Aside(long firstIndex, int seats, int blank) {}
+    private record Aside(long firstIndex, int seats, int lostData) {}
 
     private final RaftLog log;
     private final Peers peers;
@@ -99,7 +99,7 @@ final class AckTracker {
             int bit = 1 << (find(node) / WORDS);
             Aside before = aside == null ? new Aside(firstIndex, 0, 0) : aside;
             aside = new Aside(firstIndex, before.seats | bit,
-                    before.blank | (incarnation.recoveryStatus() == RecoveryStatus.EMPTY ? bit : 0));
+                    before.lostData | (incarnation.recoveryStatus() == RecoveryStatus.EMPTY ? bit : 0));
         }
     }
 
@@ -163,20 +163,20 @@ final class AckTracker {
     }
 
     private boolean isHeld(long index) {
-        int sure = 0;
+        int counted = 0;
         int seated = 0;
-        int blank = 0;
+        int lostData = 0;
         for (int at = 0, bit = 1; at < seats.length; at += WORDS, bit <<= 1) {
             if (seats[at + INDEX] >= index) {
                 RecoveryStatus recoveryStatus = RECOVERY_STATUSES[(int) seats[at + RECOVERY_STATUS]];
                 boolean isSeated = Quorum.holdsSeat(seats[at + SEATED_INCARNATION_ID], seats[at + INCARNATION_ID]);
-                sure |= Quorum.counts(recoveryStatus, isSeated) ? bit : 0;
+                counted |= Quorum.counts(recoveryStatus, isSeated) ? bit : 0;
                 seated |= isSeated ? bit : 0;
-                blank |= recoveryStatus == RecoveryStatus.EMPTY ? bit : 0;
+                lostData |= recoveryStatus == RecoveryStatus.EMPTY ? bit : 0;
             }
         }
-        return quorum.isMet(sure, seated, blank) || (aside != null && index == aside.firstIndex
-                && quorum.isMetPassingOver(seated, aside.seats, blank | aside.blank));
+        return quorum.isMet(counted, seated, lostData) || (aside != null && index == aside.firstIndex
+                && quorum.isMetPassingOver(seated, aside.seats, lostData | aside.lostData));
     }
 
     private int find(int node) {

@@ -4,7 +4,7 @@ import dev.hawser.consensus.RaftLog.ActiveConfiguration;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -25,7 +25,7 @@ final class AppendRules {
      * Checks a sealed batch that the gate has passed, in its place: after {@code before}, with {@code activeConfiguration} in
      * force.
      */
-    static @Nullable Rejection check(ActiveConfiguration activeConfiguration, Position before, SealedBatch batch,
+    static @Nullable Rejection check(ActiveConfiguration activeConfiguration, LogPosition before, SealedBatch batch,
             Membership membership) {
         ControlEntry controlEntry = batch.first().body() instanceof ControlEntry body ? body : null;
         if (controlEntry != null && membership.opensEra(batch.shard(), batch.end())) {
@@ -59,7 +59,7 @@ final class AppendRules {
     }
 
     /** A control entry repeats the newest certificate, or has the next. So they leave no gap, and never overlap. */
-    private static boolean keepsArchive(ActiveConfiguration active, Position before,
+    private static boolean keepsArchive(ActiveConfiguration active, LogPosition before,
             @Nullable ArchiveCertificate next) {
         ArchiveCertificate newest = active.archived();
         if (next == null) {
@@ -107,7 +107,7 @@ final class AppendRules {
                 .toList());
     }
 
-    private static @Nullable Rejection checkOpening(Configuration configuration, Position before,
+    private static @Nullable Rejection checkOpening(Configuration configuration, LogPosition before,
             ControlEntry controlEntry) {
         ElectionCertificate proof = controlEntry.proof();
         if (!proof.ballot().last().equals(before)) {

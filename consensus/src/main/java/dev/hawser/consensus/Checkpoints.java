@@ -4,7 +4,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.Electorate;
@@ -41,12 +41,12 @@ final class Checkpoints {
         this.replica = replica;
     }
 
-    void gather(Position position, int generation, Consumer<@Nullable Checkpoint> then) {
+    void gather(LogPosition position, int generation, Consumer<@Nullable Checkpoint> then) {
         begin(position, generation, _ -> false, then);
     }
 
     /** Also waits for every healthy member's seal, until the result is run. */
-    Runnable gatherFromAll(Position position, Consumer<@Nullable Checkpoint> then) {
+    Runnable gatherFromAll(LogPosition position, Consumer<@Nullable Checkpoint> then) {
         Host host = replica.host;
         Gathering gathering = begin(position, replica.log.committedConfiguration().generation(),
                 node -> node == host.self() || host.peers().healthy(node), then);
@@ -56,7 +56,7 @@ final class Checkpoints {
         };
     }
 
-    private Gathering begin(Position position, int generation, Predicate<Integer> awaited,
+    private Gathering begin(LogPosition position, int generation, Predicate<Integer> awaited,
             Consumer<@Nullable Checkpoint> then) {
         CheckpointBody body = new CheckpointBody(replica.shard, position, generation);
         Gathering gathering = new Gathering(body, replica.host.now(), new TreeMap<>(),
@@ -122,7 +122,7 @@ final class Checkpoints {
      */
     private boolean canCosign(CheckpointBody body) {
         RaftLog log = replica.log;
-        Position position = body.position();
+        LogPosition position = body.position();
         if (log.committedConfiguration().generation() < body.generation() || !log.holds(position)) {
             return false;
         }

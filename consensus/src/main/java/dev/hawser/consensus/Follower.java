@@ -5,7 +5,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ReadAhead;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
@@ -100,7 +100,7 @@ final class Follower implements Role {
     }
 
     /** Whatever comes after a trimmed entry must still link to this log. */
-    private boolean has(Position position) {
+    private boolean has(LogPosition position) {
         return log.holds(position) || position.index() < host.trimmed(replica.shard);
     }
 
@@ -193,7 +193,7 @@ final class Follower implements Role {
 
     private @Nullable Rejection check(Peer from, List<SealedBatch> batches) {
         Entry first = batches.getFirst().first();
-        Position before = log.position(first.index() - 1);
+        LogPosition before = log.position(first.index() - 1);
         if (before == null || !first.follows(before)) {
             askResend(agreed() < first.index() - 1 ? agreed() : log.committedIndex());
             return Rejection.BROKEN_CHAIN;
@@ -226,7 +226,7 @@ final class Follower implements Role {
         SealedBatch batch = batches.getFirst();
         long before = batch.first().index() - 1;
         for (Entry theirs : batch.entries()) {
-            Position mine = log.position(theirs.index());
+            LogPosition mine = log.position(theirs.index());
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
                     && mine.term() == replica.term() && batch.seal().node() == from.node()) {
                 SignedHead signedHead = log.tip();
@@ -261,7 +261,7 @@ final class Follower implements Role {
      * in that term for longer than any message can hold.
      */
     private boolean isForged(Entry replacement) {
-        Position mine = log.position(replacement.index());
+        LogPosition mine = log.position(replacement.index());
         return mine != null && mine.term() == replacement.term() && endsInARetiredKey();
     }
 

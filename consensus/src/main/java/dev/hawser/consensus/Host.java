@@ -3,7 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
@@ -86,7 +86,7 @@ public interface Host {
 
     /** The position of a stored entry, or null if it cannot be read. */
     @Nullable
-    Position storedPosition(int shard, long index);
+    LogPosition storedPosition(int shard, long index);
 
     /** The last index that the store has given up for the archive's copy, or 0. */
     long trimmed(int shard);

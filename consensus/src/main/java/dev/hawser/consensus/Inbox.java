@@ -4,7 +4,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Verified;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import java.util.function.Function;
@@ -78,7 +78,7 @@ final class Inbox {
             return Terms.refuse(replica, from, ack.term());
         }
         RaftLog log = replica.log;
-        Position synced = ack.synced();
+        LogPosition synced = ack.synced();
         boolean ofThisTerm = synced.term() == term;
         boolean ahead = synced.index() > log.lastIndex();
         boolean news = synced.index() > log.committedIndex();
@@ -120,7 +120,7 @@ final class Inbox {
         return rejection;
     }
 
-    private static @Nullable Rejection onCheckpoint(Replica replica, Position position) {
+    private static @Nullable Rejection onCheckpoint(Replica replica, LogPosition position) {
         if (replica.log.holds(position)) {
             replica.commit(position.index());
         }

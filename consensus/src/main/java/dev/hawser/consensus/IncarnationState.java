@@ -15,7 +15,7 @@ final class IncarnationState {
     private final Host host;
     private final RaftLog log;
     private Incarnation incarnation;
-    private boolean clearingBlank;
+    private boolean clearingLoss;
     /** Whether it has been vouched for, and its log has yet to reach its fence. */
     private boolean vouchWaits;
 
@@ -32,7 +32,7 @@ final class IncarnationState {
 
     private Incarnation newcomer(long incarnationId) {
         return new Incarnation(incarnationId,
-                replica.hardState().blank() ? RecoveryStatus.EMPTY : RecoveryStatus.UNVERIFIED);
+                replica.hardState().lostData() ? RecoveryStatus.EMPTY : RecoveryStatus.UNVERIFIED);
     }
 
     /** The voice for an ack. */
@@ -87,7 +87,7 @@ final class IncarnationState {
 
     /** Becomes recovered once it holds a committed entry that seats it, and the directory that this entry names. */
     void review() {
-        if (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED || clearingBlank) {
+        if (incarnation.recoveryStatus() == RecoveryStatus.RECOVERED || clearingLoss) {
             return;
         }
         long fence = replica.hardState().fence();
@@ -100,12 +100,12 @@ final class IncarnationState {
                 && admitting.configuration().seats(host.self(), incarnation.incarnationId())
                 && log.synced().index() >= admitting.index()
                 && host.membership().version() >= admitting.control().directoryVersion()) {
-            if (replica.hardState().blank()) {
+            if (replica.hardState().lostData()) {
                 // Once recovered it may be made a voter, and one that restarted as empty could leave its set no quorum.
-                clearingBlank = true;
-                replica.save(replica.hardState().withBlank(false));
+                clearingLoss = true;
+                replica.save(replica.hardState().withLostData(false));
                 host.afterSync(() -> {
-                    clearingBlank = false;
+                    clearingLoss = false;
                     replica.synced();
                 });
             } else {
@@ -116,7 +116,7 @@ final class IncarnationState {
 
     boolean vouch(Vouch vouch) {
         if (vouch.acceptLoss() && (incarnation.recoveryStatus() == RecoveryStatus.EMPTY || isFenced())) {
-            replica.save(replica.hardState().withBlank(false).withFence(0));
+            replica.save(replica.hardState().withLostData(false).withFence(0));
             speakAs(new Incarnation(incarnation.incarnationId(), RecoveryStatus.UNVERIFIED));
             return true;
         }

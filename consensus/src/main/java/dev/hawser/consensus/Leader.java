@@ -3,7 +3,7 @@ package dev.hawser.consensus;
 import dev.hawser.peer.message.Message;
 import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ReadAhead;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Body;
@@ -35,7 +35,7 @@ final class Leader implements Role {
     private Progress[] progresses = {};
     /** Entries that have a place, and wait for the next flush's seal. */
     private final List<Entry> unsealed = new ArrayList<>();
-    private Position head;
+    private LogPosition head;
     /** Whether it is recovered, and has committed all that came before its term, and all through {@link #inDoubt}. */
     private boolean ready;
     /** Its last entry when it last had no majority. Callers were told "unknown", so their retries must find it. */
@@ -79,7 +79,7 @@ final class Leader implements Role {
         return ready && successor == 0;
     }
 
-    Position propose(EventBatch eventBatch) {
+    LogPosition propose(EventBatch eventBatch) {
         unsealed.add(next(eventBatch));
         replica.flushSoon();
         return head;

@@ -5,7 +5,7 @@ import dev.hawser.peer.message.Message.Ack;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Incarnation;
@@ -232,7 +232,7 @@ final class Progress implements Backlog {
     }
 
     private void prove() {
-        Position position = log.position(Math.min(matched, log.committedIndex()));
+        LogPosition position = log.position(Math.min(matched, log.committedIndex()));
         if (position != null && position.index() > 0) {
             proving = true;
             replica.checkpoint(position, checkpoint -> {

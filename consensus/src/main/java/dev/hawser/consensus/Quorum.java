@@ -65,16 +65,16 @@ final class Quorum {
     List<Vote> electing(Collection<Vote> votes, @Nullable Peers peers) {
         List<Vote> valid = votes.stream().filter(vote -> configuration.honours(vote.seal())
                 && configuration.isVoter(vote.seal().node())).toList();
-        List<Vote> sure = valid.stream().filter(
+        List<Vote> counted = valid.stream().filter(
                 vote -> counts(Objects.requireNonNull(configuration.member(vote.seal().node())), vote.incarnation(),
                         peers))
                 .toList();
-        List<Vote> blank = valid.stream().filter(vote -> vote.incarnation().recoveryStatus() == RecoveryStatus.EMPTY)
+        List<Vote> lostData = valid.stream().filter(vote -> vote.incarnation().recoveryStatus() == RecoveryStatus.EMPTY)
                 .toList();
-        if (!isMet(seatsOfVotes(sure), seatsOfVotes(valid), seatsOfVotes(blank))) {
+        if (!isMet(seatsOfVotes(counted), seatsOfVotes(valid), seatsOfVotes(lostData))) {
             return null;
         }
-        return isMajority(seatsOfVotes(sure)) ? sure : valid;
+        return isMajority(seatsOfVotes(counted)) ? counted : valid;
     }
 
     /**
@@ -88,13 +88,13 @@ final class Quorum {
     }
 
     /** The rule itself, for sets of seats. */
-    boolean isMet(int sure, int present, int blank) {
-        return isMajority(sure) || (isEveryone(present) && isMajority(~blank));
+    boolean isMet(int counted, int present, int lostData) {
+        return isMajority(counted) || (isEveryone(present) && isMajority(~lostData));
     }
 
     /** For a term's first entry, when some have stood aside in place of holding it. */
-    boolean isMetPassingOver(int holding, int aside, int blank) {
-        return isMajority(holding) && isMet(0, holding | aside, blank);
+    boolean isMetPassingOver(int holding, int aside, int lostData) {
+        return isMajority(holding) && isMet(0, holding | aside, lostData);
     }
 
     boolean isMajority(IntPredicate nodes) {

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Incarnation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,10 +18,10 @@ import java.util.Map;
 final class QuorumReads {
     private static final class Answer {
         final Incarnation incarnation;
-        final Position synced;
+        final LogPosition synced;
         boolean held;
 
-        Answer(Incarnation incarnation, Position synced) {
+        Answer(Incarnation incarnation, LogPosition synced) {
             this.incarnation = incarnation;
             this.synced = synced;
         }

@@ -6,7 +6,7 @@ import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.ControlEntry;
@@ -80,11 +80,11 @@ public final class RaftLog {
     RaftLog(int shard, Host host, SavedReplica saved) {
         this.shard = shard;
         this.host = host;
-        Position last = saved.committed();
+        LogPosition last = saved.committed();
         committedIndex = last.index();
         recent = new RecentPositions(last);
-        for (List<Position> run : saved.tail()) {
-            for (Position position : run) {
+        for (List<LogPosition> run : saved.tail()) {
+            for (LogPosition position : run) {
                 if (position.index() == last.index() + 1) {
                     recent.add(position, position.equals(run.getLast()), committedIndex);
                 } else {
@@ -106,11 +106,11 @@ public final class RaftLog {
         tip = saved.tip();
     }
 
-    public Position committed() {
+    public LogPosition committed() {
         return recent.get(committedIndex);
     }
 
-    public Position last() {
+    public LogPosition last() {
         return recent.get(lastIndex);
     }
 
@@ -134,7 +134,7 @@ public final class RaftLog {
         return syncedIndex;
     }
 
-    Position synced() {
+    LogPosition synced() {
         return recent.get(syncedIndex);
     }
 
@@ -206,17 +206,17 @@ public final class RaftLog {
         return activeConfigurations.get(at);
     }
 
-    public @Nullable Position position(long index) {
+    public @Nullable LogPosition position(long index) {
         if (recent.covers(index) || recent.isOlderEnd(index)) {
             return recent.get(index);
         }
         if (index > lastIndex) {
             return null;
         }
-        return index == 0 ? Position.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
+        return index == 0 ? LogPosition.origin(host.membership().cluster(), shard) : host.storedPosition(shard, index);
     }
 
-    public boolean holds(Position position) {
+    public boolean holds(LogPosition position) {
         return recent.covers(position.index()) ? recent.holds(position) : position.equals(position(position.index()));
     }
 

@@ -2,7 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,21 +24,21 @@ final class RecentPositions {
     private long first;
     private long last;
     /** By index, all before {@link #first}. Null while there are none. */
-    private @Nullable NavigableMap<Long, Position> olderEnds;
+    private @Nullable NavigableMap<Long, LogPosition> olderEnds;
 
     /** Starts with the end of a sealed batch. */
-    RecentPositions(Position start) {
+    RecentPositions(LogPosition start) {
         restartAt(start);
     }
 
-    private void restartAt(Position end) {
+    private void restartAt(LogPosition end) {
         first = end.index();
         add(end, true, first);
     }
 
     /** Adds a run by its end alone. */
-    void skipTo(Position end, long needed) {
-        NavigableMap<Long, Position> ends = olderEnds == null ? new TreeMap<>() : olderEnds;
+    void skipTo(LogPosition end, long needed) {
+        NavigableMap<Long, LogPosition> ends = olderEnds == null ? new TreeMap<>() : olderEnds;
         for (long index = Math.max(first, needed); index <= last; index++) {
             if (endsRun(index)) {
                 ends.put(index, get(index));
@@ -49,7 +49,7 @@ final class RecentPositions {
     }
 
     /** Adds the next position. Those from {@code needed} on are kept whatever it takes. */
-    void add(Position position, boolean endsRun, long needed) {
+    void add(LogPosition position, boolean endsRun, long needed) {
         int at = extend(position.term(), position.index(), endsRun, needed);
         position.hash().copyTo(ring, at + 1);
     }
@@ -108,16 +108,16 @@ final class RecentPositions {
     }
 
     /** For an index that is covered, or an older end. */
-    Position get(long index) {
+    LogPosition get(long index) {
         if (index < first) {
             return Objects.requireNonNull(Objects.requireNonNull(olderEnds).get(index));
         }
         int at = at(index);
-        return new Position(ring[at] >>> 1, index, new Hash(ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]));
+        return new LogPosition(ring[at] >>> 1, index, new Hash(ring[at + 1], ring[at + 2], ring[at + 3], ring[at + 4]));
     }
 
     /** For a position whose index is covered. */
-    boolean holds(Position position) {
+    boolean holds(LogPosition position) {
         return ring[at(position.index())] >>> 1 == position.term() && holds(position.index(), position.hash());
     }
 

@@ -9,7 +9,7 @@ import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
@@ -253,18 +253,18 @@ public final class Replica {
             refundAfter(index);
             ackTracker = new AckTracker(log, host.peers());
             configurationChanged();
-            save(hardState.withBlank(true));
+            save(hardState.withLostData(true));
             incarnationState.startOver();
         }
     }
 
     /** Whether this replica lacks a position that is proved to be committed, and could start its log there. */
-    public boolean mayStartFrom(Position end) {
+    public boolean mayStartFrom(LogPosition end) {
         if (leads() || end.term() > term || end.index() <= log.committedIndex()) {
             return false;
         }
         // An entry that cannot be read may be that very one, and those after it may have been acked.
-        Position mine = log.position(end.index());
+        LogPosition mine = log.position(end.index());
         return mine == null ? end.index() > log.lastIndex() : !mine.equals(end);
     }
 
@@ -285,7 +285,7 @@ public final class Replica {
     }
 
     /** For an entry in this log that is proved to be committed: asks the leader for what follows. */
-    public void goOnFrom(Position end) {
+    public void goOnFrom(LogPosition end) {
         commit(end.index());
         if (role instanceof Follower follower && leader != 0) {
             follower.goOnFrom(end.index());
@@ -482,7 +482,7 @@ public final class Replica {
     /**
      * Gives a batch its place. It is committed only if {@link RaftLog#holds} that position once the commit passes it.
      */
-    public Position propose(EventBatch eventBatch) {
+    public LogPosition propose(EventBatch eventBatch) {
         Invariant.check(takesProposals(), "only a ready leader proposes");
         return ((Leader) role).propose(eventBatch);
     }
@@ -503,17 +503,17 @@ public final class Replica {
     }
 
     /** Gathers a checkpoint on a position that is committed here. The result is null if no majority signed in time. */
-    public void checkpoint(Position position, Consumer<@Nullable Checkpoint> then) {
+    public void checkpoint(LogPosition position, Consumer<@Nullable Checkpoint> then) {
         checkpoints().gather(position, log.committedConfiguration().generation(), then);
     }
 
     /** The same for any position, from the members that the directory names, for a replica that doubts its own log. */
-    public void askMajority(Position position, Consumer<@Nullable Checkpoint> then) {
+    public void askMajority(LogPosition position, Consumer<@Nullable Checkpoint> then) {
         checkpoints().gather(position, host.membership().settledGeneration(shard), then);
     }
 
     /** The same, but with the seal of every healthy member. Running the result makes a majority enough. */
-    public Runnable checkpointByAll(Position position, Consumer<@Nullable Checkpoint> then) {
+    public Runnable checkpointByAll(LogPosition position, Consumer<@Nullable Checkpoint> then) {
         return checkpoints().gatherFromAll(position, then);
     }
 

@@ -1,7 +1,7 @@
 package dev.hawser.consensus;
 
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
@@ -29,7 +29,7 @@ public record Slice(List<Stretch> parts) {
         return isEmpty() ? 0 : parts.getLast().timeMillis();
     }
 
-    Position end() {
+    LogPosition end() {
         return parts.getLast().end();
     }
 

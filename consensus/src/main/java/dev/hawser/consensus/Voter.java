@@ -2,7 +2,7 @@ package dev.hawser.consensus;
 
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.ElectionCertificate;
@@ -62,7 +62,7 @@ final class Voter {
      * a retired key make a member that had not heard of it look the most up to date.
      */
     private static boolean isUpToDate(Message.VoteRequest voteRequest, RaftLog log) {
-        Position last = voteRequest.ballot().last();
+        LogPosition last = voteRequest.ballot().last();
         SignedHead theirs = voteRequest.tip();
         SignedHead mine = log.tip();
         int byKey = theirs == null || mine == null || last.term() != log.lastTerm()

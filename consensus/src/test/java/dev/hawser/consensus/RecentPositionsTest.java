@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -15,7 +15,7 @@ class RecentPositionsTest {
     @Test
     void agreesWithAPlainListThroughBurstsCutsAndShrinking() {
         Random random = new Random(1);
-        List<Position> log = new ArrayList<>(List.of(new Position(0, 0, Hash.ZERO)));
+        List<LogPosition> log = new ArrayList<>(List.of(new LogPosition(0, 0, Hash.ZERO)));
         RecentPositions recent = new RecentPositions(log.getFirst());
         int committed = 0;
         for (int step = 0; step < 2000; step++) {
@@ -29,7 +29,8 @@ class RecentPositionsTest {
                 case 2 -> recent.shrink(committed);
                 default -> {
                     for (int left = 1 << random.nextInt(6); left > 0; left--) {
-                        log.add(new Position(step, log.size(), new Hash(random.nextLong(), 1, 2, random.nextLong())));
+                        log.add(new LogPosition(step, log.size(),
+                                new Hash(random.nextLong(), 1, 2, random.nextLong())));
                         recent.add(log.getLast(), step % 2 == 0, committed);
                     }
                 }
@@ -40,8 +41,8 @@ class RecentPositionsTest {
                 if (recent.covers(index)) {
                     assertEquals(log.get(index), recent.get(index));
                     assertTrue(recent.holds(log.get(index)));
-                    assertFalse(recent.holds(new Position(log.get(index).term(), index, Hash.ZERO)));
-                    assertFalse(recent.holds(new Position(log.get(index).term() + 1, index, log.get(index).hash())));
+                    assertFalse(recent.holds(new LogPosition(log.get(index).term(), index, Hash.ZERO)));
+                    assertFalse(recent.holds(new LogPosition(log.get(index).term() + 1, index, log.get(index).hash())));
                     assertEquals(log.get(index).term() % 2 == 0, recent.endsRun(index));
                 }
             }

@@ -63,7 +63,7 @@ final class RestartModel {
     private static final int PRESENT = 3;
     private static final int SURE = 4;
     private static final int VOUCHED_ACKS = 5;
-    private static final int BLANK = 6;
+    private static final int LOST_DATA = 6;
     private static final int SEATS = 7;
     /** In place of the acks, once they are enough. */
     private static final int COMMITTED = -1;
@@ -222,14 +222,14 @@ final class RestartModel {
                 && (termOf(s, s[b + PARENT]) >= s[p + FENCE] || !rules.contains(Rule.FENCE_LIMITS_VOUCHED_VOTE));
         s[b + PRESENT] |= 1 << node;
         s[b + SURE] = (s[b + SURE] & ~(1 << node)) | (vouched || counts(s, p, s[b + PARENT]) ? 1 << node : 0);
-        s[b + BLANK] = (s[b + BLANK] & ~(1 << node)) | (s[p + STATUS] == EMPTY ? 1 << node : 0);
+        s[b + LOST_DATA] = (s[b + LOST_DATA] & ~(1 << node)) | (s[p + STATUS] == EMPTY ? 1 << node : 0);
         s[b + SEATS + node] = s[p + ID];
     }
 
     private void win(int[] s, int p, int b) {
         int electing = isMajority(s[b + SURE])
                 ? s[b + SURE]
-                : s[b + PRESENT] == everyone && isMajority(~s[b + BLANK]) ? everyone : 0;
+                : s[b + PRESENT] == everyone && isMajority(~s[b + LOST_DATA]) ? everyone : 0;
         if (electing != 0) {
             int[] t = s.clone();
             int e = append(t, p, s[b + PARENT]);
@@ -275,7 +275,7 @@ final class RestartModel {
                 adopt(t, p, term);
                 t[p + FENCE] = term;
                 t[entry(last) + ASIDE] |= 1 << s[p + ID];
-                t[entry(last) + BLANK] |= s[p + STATUS] == EMPTY ? 1 << s[p + ID] : 0;
+                t[entry(last) + LOST_DATA] |= s[p + STATUS] == EMPTY ? 1 << s[p + ID] : 0;
                 reach(t);
             }
         }
@@ -334,7 +334,7 @@ final class RestartModel {
                 s[entry(e) + PRESENT] |= id;
                 s[entry(e) + SURE] |= s[p + STATUS] == RECOVERED ? id : 0;
                 s[entry(e) + VOUCHED_ACKS] |= s[p + STATUS] == VOUCHED ? id : 0;
-                s[entry(e) + BLANK] |= s[p + STATUS] == EMPTY ? id : 0;
+                s[entry(e) + LOST_DATA] |= s[p + STATUS] == EMPTY ? id : 0;
             }
         }
         forgetWhatCannotMatter(s);
@@ -386,12 +386,12 @@ final class RestartModel {
             }
             int held = seated(s, newest, s[at + PRESENT]);
             int aside = seated(s, newest, s[entry(first) + ASIDE]);
-            boolean fewBlank = isMajority(~seated(s, newest, s[at + BLANK]));
+            boolean fewLostData = isMajority(~seated(s, newest, s[at + LOST_DATA]));
             if (isMajority(seated(s, newest, s[at + SURE]) | nodesOf(s, s[at + VOUCHED_ACKS]))
-                    || (held == everyone && fewBlank)) {
+                    || (held == everyone && fewLostData)) {
                 return true;
             }
-            if (fewBlank && aside != 0 && ((held | aside) == everyone || !rules.contains(Rule.EVERYONE_ANSWERS))
+            if (fewLostData && aside != 0 && ((held | aside) == everyone || !rules.contains(Rule.EVERYONE_ANSWERS))
                     && (isMajority(held) || !rules.contains(Rule.MAJORITY_HOLDS))) {
                 passedOver = true;
                 return true;

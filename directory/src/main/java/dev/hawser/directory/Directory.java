@@ -27,7 +27,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -65,9 +65,9 @@ public final class Directory implements Membership {
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
     /** Of each entry applied, by index. */
-    private final List<Position> positions = Collections.synchronizedList(new ArrayList<>());
-    private volatile Position position;
-    private volatile Position pinned;
+    private final List<LogPosition> positions = Collections.synchronizedList(new ArrayList<>());
+    private volatile LogPosition position;
+    private volatile LogPosition pinned;
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
@@ -78,7 +78,7 @@ public final class Directory implements Membership {
         this.build = build;
         this.genesis = genesis;
         stateMachine = new DirectoryStateMachine(genesis, build);
-        position = Position.origin(genesis.cluster(), Shards.DIRECTORY);
+        position = LogPosition.origin(genesis.cluster(), Shards.DIRECTORY);
         positions.add(position);
         pinned = position;
         proofs = new Proofs(this);
@@ -124,7 +124,7 @@ public final class Directory implements Membership {
     }
 
     private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
-        Position last = position;
+        LogPosition last = position;
         for (Entry entry : entries) {
             if (entry.shard() != Shards.DIRECTORY) {
                 return Rejection.WRONG_SHARD;
@@ -177,7 +177,7 @@ public final class Directory implements Membership {
     }
 
     @Override
-    public boolean opensEra(int shard, Position position) {
+    public boolean opensEra(int shard, LogPosition position) {
         return eras().opens(shard, position);
     }
 
@@ -187,12 +187,12 @@ public final class Directory implements Membership {
     }
 
     /** Of the last entry applied. */
-    public Position position() {
+    public LogPosition position() {
         return position;
     }
 
     /** Of an entry that has been applied, or null. Equal versions do not make two copies the same; equal positions do. */
-    public @Nullable Position position(long index) {
+    public @Nullable LogPosition position(long index) {
         return index > version() ? null : positions.get((int) index);
     }
 
@@ -200,12 +200,12 @@ public final class Directory implements Membership {
      * Names a position that is known to be true: one that this copy has had, or before any is applied, one that it has yet
      * to reach. Keys that were retired by then can prove anything to a copy that is short of it.
      */
-    public void pin(Position known) {
+    public void pin(LogPosition known) {
         pinned = known;
     }
 
     /** At first the origin. */
-    public Position pinned() {
+    public LogPosition pinned() {
         return pinned;
     }
 

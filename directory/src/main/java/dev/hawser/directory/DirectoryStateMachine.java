@@ -29,7 +29,7 @@ import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.HeadCertificate;
@@ -119,7 +119,7 @@ final class DirectoryStateMachine {
     }
 
     /** Applies the records of one entry. */
-    void apply(List<DirectoryRecord> records, Proofs proofs, Position position, long timeMillis) {
+    void apply(List<DirectoryRecord> records, Proofs proofs, LogPosition position, long timeMillis) {
         long index = position.index();
         term = position.term();
         Topology before = topology;

@@ -14,7 +14,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.List;
@@ -42,7 +42,7 @@ class DeltaTest {
     }
 
     private void assertRefused(Rejection reason, Delta delta) {
-        Position before = directory.position();
+        LogPosition before = directory.position();
         assertEquals(new Directory.Applied(reason, false, Set.of()), directory.apply(delta));
         assertEquals(before, directory.position());
         assertEquals(0, directory.tenantCount());
@@ -75,7 +75,7 @@ class DeltaTest {
                 new Delta(other.entries(), new Checkpoint(other.checkpoint().body(), real.checkpoint().seals())));
         assertRefused(Rejection.WRONG_SHARD,
                 new Delta(real.entries(), cluster.checkpoint(0, real.entries().getLast().position(), 0)));
-        assertRefused(Rejection.BROKEN_CHAIN, cluster.delta(new Position(0, 0, Hash.ZERO), List.of(creating("a"))));
+        assertRefused(Rejection.BROKEN_CHAIN, cluster.delta(new LogPosition(0, 0, Hash.ZERO), List.of(creating("a"))));
     }
 
     @Test

@@ -15,7 +15,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.List;
@@ -110,7 +110,7 @@ class NodesTest {
         List<Integer> old = cluster.genesis.voters(0);
         List<Integer> moved = IntStream.rangeClosed(1, 15).filter(n -> !old.contains(n)).limit(5).boxed().toList();
         cluster.run(new Change.Place(0, 0, moved));
-        Position position = Position.origin(directory.cluster(), 0);
+        LogPosition position = LogPosition.origin(directory.cluster(), 0);
         CheckpointBody body = new CheckpointBody(0, position, 1);
         cluster.commit(Reports.settled(new Checkpoint(body,
                 old.stream().map(node -> cluster.signer(node).seal(body.digest(directory.cluster()))).toList())));

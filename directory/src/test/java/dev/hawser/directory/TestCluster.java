@@ -18,7 +18,7 @@ import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -84,7 +84,7 @@ final class TestCluster {
     }
 
     /** Sealed by the fewest members that make a majority. */
-    Checkpoint checkpoint(int shard, Position position, int generation) {
+    Checkpoint checkpoint(int shard, LogPosition position, int generation) {
         CheckpointBody body = new CheckpointBody(shard, position, generation);
         List<Integer> voters = directory.voters(shard, generation);
         return new Checkpoint(body,
@@ -92,9 +92,9 @@ final class TestCluster {
                         .map(node -> signer(node).seal(body.digest(genesis.cluster()))).toList());
     }
 
-    Delta delta(Position after, List<byte[]> records) {
+    Delta delta(LogPosition after, List<byte[]> records) {
         List<Entry> entries = new ArrayList<>();
-        Position last = after;
+        LogPosition last = after;
         for (byte[] record : records) {
             UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.ZERO, "", "", Id128.ZERO,
                     List.of(Event.binary("r", "", record)));
@@ -144,7 +144,7 @@ final class TestCluster {
 
     byte[] settled(int shard) {
         return Reports.settled(
-                checkpoint(shard, Position.origin(genesis.cluster(), shard), directory.orderedGeneration(shard)));
+                checkpoint(shard, LogPosition.origin(genesis.cluster(), shard), directory.orderedGeneration(shard)));
     }
 
     void settleAll() {

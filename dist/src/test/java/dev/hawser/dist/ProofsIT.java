@@ -23,7 +23,7 @@ import dev.hawser.proof.TrustEvidence;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.io.IOException;
@@ -97,7 +97,7 @@ class ProofsIT {
         try (HawserClient client = cluster.connect()) {
             ProofCalls calls = new ProofCalls(client, "acme");
             foundersGrounds = refusal(calls.evidence(node, IntStream.range(0, 3)
-                    .mapToObj(shard -> new CheckpointBody(shard, Position.origin(Hash.parse(clusterId), shard), 0))
+                    .mapToObj(shard -> new CheckpointBody(shard, LogPosition.origin(Hash.parse(clusterId), shard), 0))
                     .toList()));
             longChallenge = refusal(calls.end(node, 0, "x".repeat(End.MAX_CHALLENGE_BYTES + 1)));
         }

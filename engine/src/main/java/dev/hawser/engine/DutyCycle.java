@@ -28,7 +28,7 @@ final class DutyCycle {
     private long tickAt;
     private long lingerUntil;
     private boolean awaitingSync;
-    private long speakBy;
+    private long sendDeadline;
 
     DutyCycle(Loop loop, Flusher flusher, Linger linger, CatchUp catchUp, FailureDetector failureDetector,
             Ticker ticker) {
@@ -81,7 +81,7 @@ final class DutyCycle {
         lingerUntil = loop.now() + gather;
         boolean more = loop.rest(gather > 0) || flusher.hasWork();
         if (awaitingSync) {
-            speakBy = loop.now() + gather * 3 / 4;
+            sendDeadline = loop.now() + gather * 3 / 4;
             return betweenFlushes();
         }
         long rest = Math.min(waitingForRoom ? WAIT_FOR_ROOM_NANOS : tickAt - loop.now(), loop.budget.nanosUntilDue());
@@ -92,12 +92,12 @@ final class DutyCycle {
     /** Commits and answers as acks arrive, and speaks once the turn's sync has ended or is clearly slow. */
     private long betweenFlushes() {
         takeArrivals();
-        if (awaitingSync && (!flusher.syncing() || loop.now() - speakBy >= 0)) {
+        if (awaitingSync && (!flusher.syncing() || loop.now() - sendDeadline >= 0)) {
             awaitingSync = false;
             flusher.sealAndSend();
             loop.runDeferred();
         }
-        return Math.max(0, (awaitingSync ? speakBy : lingerUntil) - loop.platform.nanos());
+        return Math.max(0, (awaitingSync ? sendDeadline : lingerUntil) - loop.platform.nanos());
     }
 
     private void takeArrivals() {

@@ -42,7 +42,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
@@ -240,7 +240,7 @@ public final class Engine {
      * A committed position that covers all that was committed anywhere before this call, proved as for a fresh read.
      * It fails with {@link RequestRefusedException} if this replica cannot prove one.
      */
-    public CompletableFuture<Position> freshCommit(int shard) {
+    public CompletableFuture<LogPosition> freshCommit(int shard) {
         return atReplica(shard, HostedShard::freshCommit);
     }
 

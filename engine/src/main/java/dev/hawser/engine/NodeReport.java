@@ -2,7 +2,7 @@ package dev.hawser.engine;
 
 import dev.hawser.engine.liveness.NodeHealth;
 import dev.hawser.peer.gate.Rejection;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.List;
@@ -36,7 +36,7 @@ public record NodeReport(int node, long boot, long keyRank, long directoryVersio
      */
     public record ReplicaReport(int shard, int leader, long term, RecoveryStatus recoveryStatus, boolean writable,
             Configuration configuration,
-            Position committed, long last, long appended, String trouble) {}
+            LogPosition committed, long last, long appended, String trouble) {}
 
     /** How many of one peer's messages were refused for one reason. */
     public record Rejected(int sender, Rejection reason, long count) {}

@@ -10,7 +10,7 @@ import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
@@ -36,7 +36,7 @@ final class FakeLeader {
     final Signer signer;
     private final SplittableRandom random = new SplittableRandom(1);
     private final Id128 tenantId = Id128.random(random);
-    private final Position[] last = new Position[SHARDS];
+    private final LogPosition[] last = new LogPosition[SHARDS];
     private long appends;
 
     FakeLeader() {
@@ -48,7 +48,7 @@ final class FakeLeader {
         SigningKey key = SigningKey.generate(random);
         signer = new Signer(cluster, KeyCertificate.issue(cluster, authority, NODE, KeyRank.of(0, 1), key.publicKey()),
                 key);
-        Arrays.setAll(last, shard -> Position.origin(cluster, shard));
+        Arrays.setAll(last, shard -> LogPosition.origin(cluster, shard));
     }
 
     byte[] payload(int bytes) {

@@ -2,7 +2,7 @@ package dev.hawser.proof;
 
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -21,7 +21,7 @@ final class ChainAudit {
     private final Proofs proofs;
     private final Signers signers;
     private final int shard;
-    private Position last;
+    private LogPosition last;
     private Configuration configuration;
     private int leader;
     /** The last index under the seal of a key that the trust root does not know to be retired. */
@@ -34,7 +34,7 @@ final class ChainAudit {
         this.membership = membership;
         this.proofs = proofs;
         this.shard = shard;
-        last = Position.origin(membership.cluster(), shard);
+        last = LogPosition.origin(membership.cluster(), shard);
         List<Integer> founders = membership.voters(shard, 0);
         if (founders == null) {
             throw ProofException.at(shard, 1, "the cluster has no such shard");
@@ -42,7 +42,7 @@ final class ChainAudit {
         configuration = Configuration.founding(founders);
     }
 
-    Position last() {
+    LogPosition last() {
         return last;
     }
 
@@ -73,7 +73,7 @@ final class ChainAudit {
     }
 
     private void check(SealedBatch batch) {
-        Position before = last;
+        LogPosition before = last;
         for (Entry entry : batch.entries()) {
             require(entry.shard() == shard && entry.follows(last) && entry.term() == batch.first().term(),
                     last.index() + 1, "it does not link to the entry before it");
@@ -106,7 +106,7 @@ final class ChainAudit {
         require(confirmed == last.index(), confirmed + 1, FolderAudit.UNCONFIRMED);
     }
 
-    private void acceptControl(ControlEntry controlEntry, Position before) {
+    private void acceptControl(ControlEntry controlEntry, LogPosition before) {
         Ballot ballot = controlEntry.proof().ballot();
         boolean opens = last.term() != before.term();
         require(!ballot.preVote() && ballot.shard() == shard && ballot.term() == last.term()

@@ -5,7 +5,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMillis its clock when it saw the challenge
  */
-public record End(Position position, long timeMillis, Seal seal) {
+public record End(LogPosition position, long timeMillis, Seal seal) {
     public static final int MAX_CHALLENGE_BYTES = 1024;
 
     /** What is wrong with a challenge, or null. */
@@ -28,7 +28,7 @@ public record End(Position position, long timeMillis, Seal seal) {
                 : "a challenge has 1 to " + MAX_CHALLENGE_BYTES + " bytes, not " + bytes;
     }
 
-    public static Hash statement(Hash cluster, Id128 tenantId, String challenge, int shard, Position position,
+    public static Hash statement(Hash cluster, Id128 tenantId, String challenge, int shard, LogPosition position,
             long timeMillis) {
         WireWriter out = tenantId.write(cluster.write(Domain.END.begin())).string(challenge).number(shard);
         return Sha256.of(position.write(out).number(timeMillis));
@@ -39,6 +39,6 @@ public record End(Position position, long timeMillis, Seal seal) {
     }
 
     public static End read(WireReader in) {
-        return new End(Position.read(in), in.number(), Seal.read(in));
+        return new End(LogPosition.read(in), in.number(), Seal.read(in));
     }
 }

@@ -1,7 +1,7 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Header;
@@ -20,7 +20,7 @@ public final class ExportChecker {
     private final Deque<CheckpointBody> unfinished = new ArrayDeque<>();
     /** The current shard's. */
     private List<End> ends = List.of();
-    private Position last;
+    private LogPosition last;
     private long entries;
     private long events;
 
@@ -29,7 +29,7 @@ public final class ExportChecker {
         this.head = head;
         cluster = head.evidence().cluster();
         head.checkpoints().forEach(checkpoint -> unfinished.add(checkpoint.body()));
-        last = Position.origin(cluster, unfinished.getFirst().shard());
+        last = LogPosition.origin(cluster, unfinished.getFirst().shard());
         enterShard();
         leaveFinishedShards();
     }
@@ -107,7 +107,7 @@ public final class ExportChecker {
         }
     }
 
-    private void link(CheckpointBody body, Header header, Position position) {
+    private void link(CheckpointBody body, Header header, LogPosition position) {
         if (header.shard() != body.shard() || header.index() != nextIndex()) {
             throw ProofException.at(body.shard(), nextIndex(), "missing or out of order: entry " + header.index()
                     + " of shard " + header.shard() + " stands in its place");
@@ -124,7 +124,7 @@ public final class ExportChecker {
     }
 
     private void enterShard() {
-        last = Position.origin(cluster, unfinished.getFirst().shard());
+        last = LogPosition.origin(cluster, unfinished.getFirst().shard());
         ends = head.ends(head.checkpoints().size() - unfinished.size());
         requireEndsAgree();
     }

@@ -2,7 +2,7 @@ package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.SealedBatch;
@@ -22,7 +22,7 @@ public final class ExportPage {
     private static final int BYTES = 1 << 20;
 
     /** An entry, which is there in full only if the page gives it as the tenant's own. */
-    record Item(Header header, Position position, @Nullable Entry own) {}
+    record Item(Header header, LogPosition position, @Nullable Entry own) {}
 
     private final byte[] bytes;
     final List<Item> items = new ArrayList<>();

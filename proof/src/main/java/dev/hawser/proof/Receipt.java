@@ -4,7 +4,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -62,7 +62,7 @@ public record Receipt(BatchFormat format, String tenant, String stream, long ver
         proof.evidence.verify(root, List.of(proof.checkpoint));
         Attestation attested = proof.evidence.attestation();
         int shard = body().shard();
-        Position committed = body().position();
+        LogPosition committed = body().position();
         if (!attested.tenant().equals(tenant) || attested.shards().shardOf(stream) != shard) {
             throw ProofException.at(shard, committed.index(), "the proof is for another tenant or stream");
         }
@@ -72,13 +72,13 @@ public record Receipt(BatchFormat format, String tenant, String stream, long ver
         }
     }
 
-    private Position position(Id128 tenantId, long firstVersion) {
+    private LogPosition position(Id128 tenantId, long firstVersion) {
         List<Hash> digests = new ArrayList<>(proof.before);
         digests.add(format.eventDigest(proof.salt, event));
         digests.addAll(proof.after);
         WireWriter header = format.writeHeader(new WireWriter(), tenantId, tenant, stream, proof.salt, digests.size());
         Hash body = format.digest(firstVersion, timeMillis, header.array(), 0, header.size(), digests);
-        Position claimed = body().position();
+        LogPosition claimed = body().position();
         return new Header(body().shard(), claimed.term(), claimed.index(), proof.previous,
                 Header.ownerTag(tenantId, claimed.index()), body).position(proof.evidence.cluster());
     }

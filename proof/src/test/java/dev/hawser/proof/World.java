@@ -15,7 +15,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
@@ -101,9 +101,9 @@ final class World {
         return checkpoint(entry, 0, genesis.voters(entry.shard()).subList(0, 3));
     }
 
-    Position end(int shard) {
+    LogPosition end(int shard) {
         List<Entry> log = logs.getOrDefault(shard, List.of());
-        return log.isEmpty() ? Position.origin(cluster, shard) : log.getLast().position();
+        return log.isEmpty() ? LogPosition.origin(cluster, shard) : log.getLast().position();
     }
 
     Entry add(int shard, Body body) {
@@ -135,7 +135,8 @@ final class World {
     }
 
     ControlEntry controlEntry(int shard, Configuration configuration, int leader, List<Integer> voters) {
-        Ballot ballot = new Ballot(shard, 1, false, leader, 7, Position.origin(cluster, shard), new Electorate(0, 0));
+        Ballot ballot = new Ballot(shard, 1, false, leader, 7, LogPosition.origin(cluster, shard),
+                new Electorate(0, 0));
         Incarnation incarnation = new Incarnation(7, RecoveryStatus.RECOVERED);
         return new ControlEntry(configuration, 0, new ElectionCertificate(ballot,
                 seals(voters, ballot.digest(cluster, incarnation)).stream().map(seal -> new Vote(incarnation, seal))

@@ -1,7 +1,7 @@
 package dev.hawser.restore;
 
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param damage why more that the archive names cannot be had, or null
  * @param signersRetired whether the certificate rests on keys or members that the directory has since retired
  */
-public record Cut(int shard, Position end, @Nullable Certified certified, @Nullable String damage,
+public record Cut(int shard, LogPosition end, @Nullable Certified certified, @Nullable String damage,
         boolean signersRetired) {
     public record Certified(ArchiveCertificate certificate, Base base) {}
 

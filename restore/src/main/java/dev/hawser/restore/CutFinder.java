@@ -13,7 +13,7 @@ import dev.hawser.directory.topology.Era;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Configuration;
@@ -81,19 +81,19 @@ public final class CutFinder {
             throw new RestoreException("shard " + shard + " was restored through entry " + floor(shard)
                     + ", and the archive no longer proves that much" + (damage == null ? "" : ": " + damage));
         }
-        return new Cut(shard, Position.origin(directory.cluster(), shard), null, damage, false);
+        return new Cut(shard, LogPosition.origin(directory.cluster(), shard), null, damage, false);
     }
 
     /** Whether a cut's history has this very entry. */
-    public boolean holds(Cut cut, Position position) {
+    public boolean holds(Cut cut, LogPosition position) {
         return position.index() == 0 || (cut.certified() != null && holds(cut.certified().base(), position));
     }
 
-    private boolean holds(Base base, Position position) {
+    private boolean holds(Base base, LogPosition position) {
         return position.index() <= base.end().index() && positionAt(base, position.index()).equals(position);
     }
 
-    private Position positionAt(Base base, long index) {
+    private LogPosition positionAt(Base base, long index) {
         PageReader pages = new PageReader(base.shard(), objects(base.shard()), PageReader.cacheForScans(1));
         return Fetch.patiently(() -> new ArchivedLog(directory.cluster(), base, pages, pages).slot(index).position());
     }
@@ -127,7 +127,7 @@ public final class CutFinder {
     /** An old node that hears of the era may publish once more before it stops. */
     private boolean isOfThisEra(ArchiveCertificate certificate) {
         int shard = certificate.statement().shard();
-        Position end = certificate.statement().end();
+        LogPosition end = certificate.statement().end();
         return end.index() >= floor(shard) && directory.eras().loser(shard, end.term(), end.index()) == null;
     }
 

@@ -17,7 +17,7 @@ import dev.hawser.protocol.crypto.KeyCertificate;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -97,13 +97,13 @@ public final class EraFounder {
      */
     public Restored found(List<NodeSpec> nodes, IntFunction<Signer> signers, List<Cut> cuts, List<Change> also,
             String actor, long timeMillis) {
-        Position directoryEnd = archived.directory().position();
+        LogPosition directoryEnd = archived.directory().position();
         Genesis layout = layout(nodes);
         List<SealedBatch> openings = new ArrayList<>();
         List<Era.Cut> named = new ArrayList<>();
         old.shards().forEach(shard -> {
             List<Integer> voters = layout.voters(shard).stream().map(id -> nodes.get(id - 1).id()).toList();
-            Position end = shard == Shards.DIRECTORY ? directoryEnd : cuts.get(shard).end();
+            LogPosition end = shard == Shards.DIRECTORY ? directoryEnd : cuts.get(shard).end();
             Cut.Certified base = shard == Shards.DIRECTORY ? null : cuts.get(shard).certified();
             openings.add(opening(shard, end, base == null ? null : base.certificate(), voters, signers));
             named.add(new Era.Cut(end.index(), Id128.of(openings.getLast().end().hash()), voters));
@@ -129,7 +129,8 @@ public final class EraFounder {
                 old.authorities().getFirst(), Id128.ZERO);
     }
 
-    private SealedBatch opening(int shard, Position end, @Nullable ArchiveCertificate certificate, List<Integer> voters,
+    private SealedBatch opening(int shard, LogPosition end, @Nullable ArchiveCertificate certificate,
+            List<Integer> voters,
             IntFunction<Signer> signers) {
         int generation = old.placement(shard).ordered() + 1;
         // No process will have this incarnation, so the members start as after a power cut, and elect again.
@@ -164,7 +165,7 @@ public final class EraFounder {
         return log;
     }
 
-    private Entry entryOf(SignedCommand order, Position before, List<SealedBatch> log) {
+    private Entry entryOf(SignedCommand order, LogPosition before, List<SealedBatch> log) {
         long version = log.stream()
                 .mapToLong(each -> each.first().body() instanceof EventBatch records ? records.lastVersion() : 0).max()
                 .orElse(0);
@@ -178,7 +179,7 @@ public final class EraFounder {
         return new Entry(cluster, Shards.DIRECTORY, term, before.index() + 1, before.hash(), body);
     }
 
-    private Checkpoint handOver(Position position) {
+    private Checkpoint handOver(LogPosition position) {
         CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, position, old.placement(Shards.DIRECTORY).settled());
         return new Checkpoint(body, old.placement(Shards.DIRECTORY).current().stream()
                 .filter(node -> !old.node(node).removed()).map(node -> standIn(node).seal(body.digest(cluster)))

@@ -24,7 +24,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -116,7 +116,7 @@ final class OldCluster {
         packs.publish(genesis.encode(), deltas.navigableKeySet(), deltas::get, random);
     }
 
-    private Entry after(Position last, int shard, Body body) {
+    private Entry after(LogPosition last, int shard, Body body) {
         return new Entry(cluster, shard, 1, last.index() + 1, last.hash(), body);
     }
 
@@ -126,7 +126,7 @@ final class OldCluster {
                 founding.withMembers(founding.members().stream()
                         .map(each -> new Configuration.Member(each.node(), 1, KeyRank.of(0, keyEpoch))).toList()),
                 directory.version(), new ElectionCertificate(
-                        new Ballot(shard, 1, false, 1, 1, Position.origin(cluster, shard), new Electorate(0, 0)),
+                        new Ballot(shard, 1, false, 1, 1, LogPosition.origin(cluster, shard), new Electorate(0, 0)),
                         List.of()));
     }
 
@@ -135,7 +135,7 @@ final class OldCluster {
         ShardObjects objects = new ShardObjects(memory, cluster, shard);
         List<Base> bases = new ArrayList<>();
         for (Base previous = from; bases.size() < volumes; previous = bases.getLast()) {
-            Entry control = after(previous == null ? Position.origin(cluster, shard) : previous.end(), shard,
+            Entry control = after(previous == null ? LogPosition.origin(cluster, shard) : previous.end(), shard,
                     control(shard));
             Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, 5,
                     new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),

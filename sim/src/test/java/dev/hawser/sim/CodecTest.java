@@ -22,7 +22,7 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.sim.hostile.Lies;
@@ -120,8 +120,9 @@ class CodecTest {
     void aTokenHasOneSpellingAndOneOwner() {
         for (int round = 0; round < ROUNDS; round++) {
             Id128 tenant = Id128.random(dice);
-            Token token = new Token(dice.nextInt(Integer.MAX_VALUE), new Position(dice.spread(1, WireReader.MAX_NUMBER),
-                    dice.spread(1, WireReader.MAX_NUMBER), new Hash(dice.nextLong(), 1, 2, dice.nextLong())));
+            Token token = new Token(dice.nextInt(Integer.MAX_VALUE),
+                    new LogPosition(dice.spread(1, WireReader.MAX_NUMBER),
+                            dice.spread(1, WireReader.MAX_NUMBER), new Hash(dice.nextLong(), 1, 2, dice.nextLong())));
             String text = token.encode(CLUSTER, tenant);
             assertEquals(token, Token.decode(text, CLUSTER, tenant));
             assertNull(Token.decode(text, CLUSTER, Id128.random(dice)));

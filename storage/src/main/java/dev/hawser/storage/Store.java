@@ -1,7 +1,7 @@
 package dev.hawser.storage;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
@@ -33,7 +33,7 @@ public interface Store extends StoreReads, AutoCloseable {
     }
 
     /** An entry's position, and the high half of its owner's id. */
-    record Slot(Position position, long owner) {}
+    record Slot(LogPosition position, long owner) {}
 
     /** Consecutive entries, with both ends included. */
     record Span(long first, long last) {}
@@ -42,7 +42,7 @@ public interface Store extends StoreReads, AutoCloseable {
     record Head(long version, long index) {}
 
     /**
-     * The replicas found at start, by shard; call it once. If the log was damaged, each promise is blank, and stays so
+     * The replicas found at start, by shard; call it once. If the log was damaged, each hard state has lost data, and stays so
      * over restarts until it is saved again.
      */
     Map<Integer, SavedReplica> takeRecovered();

@@ -2,7 +2,7 @@ package dev.hawser.storage;
 
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -12,7 +12,7 @@ import dev.hawser.wire.WireWriter;
  *
  * @param trimmed the last entry that is no longer here. The base may cover more.
  */
-public record StoredBase(ArchiveCertificate certificate, Base base, Position trimmed) {
+public record StoredBase(ArchiveCertificate certificate, Base base, LogPosition trimmed) {
     public StoredBase trimmingAll() {
         return new StoredBase(certificate, base, base.end());
     }
@@ -22,6 +22,6 @@ public record StoredBase(ArchiveCertificate certificate, Base base, Position tri
     }
 
     public static StoredBase read(Hash cluster, WireReader in) {
-        return new StoredBase(ArchiveCertificate.read(in), Base.read(cluster, in), Position.read(in));
+        return new StoredBase(ArchiveCertificate.read(in), Base.read(cluster, in), LogPosition.read(in));
     }
 }

@@ -7,7 +7,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Body;
@@ -48,8 +48,8 @@ final class Batches {
         return signer.seal(IntStream.range(0, 32).mapToObj(leaf -> new Hash(leaf, -number, -2, -3)).toList());
     }
 
-    static Position origin(int shard) {
-        return Position.origin(CLUSTER, shard);
+    static LogPosition origin(int shard) {
+        return LogPosition.origin(CLUSTER, shard);
     }
 
     static Id128 streamKey(String stream) {
@@ -65,7 +65,7 @@ final class Batches {
                 List.of());
     }
 
-    static SealedBatch control(int shard, long term, Position after) {
+    static SealedBatch control(int shard, long term, LogPosition after) {
         return of(shard, term, after,
                 List.of(new ControlEntry(Configuration.founding(List.of(1, 2, 3)), 0, proof(shard, term))));
     }
@@ -82,13 +82,13 @@ final class Batches {
     }
 
     /** One event of the stream "s", whose versions are the shard's indexes. */
-    SealedBatch next(int shard, Position after, int bytes) {
+    SealedBatch next(int shard, LogPosition after, int bytes) {
         return of(shard, Math.max(1, after.term()), after, List.of(eventBatch("s", after.index() + 1, 1, bytes)));
     }
 
-    static SealedBatch of(int shard, long term, Position after, List<? extends Body> bodies) {
+    static SealedBatch of(int shard, long term, LogPosition after, List<? extends Body> bodies) {
         List<Entry> entries = new ArrayList<>();
-        Position last = after;
+        LogPosition last = after;
         for (Body body : bodies) {
             entries.add(new Entry(CLUSTER, shard, term, last.index() + 1, last.hash(), body));
             last = entries.getLast().position();

@@ -65,8 +65,8 @@ class DamageTest {
         return Model.last(node.recovered.get(0)).index();
     }
 
-    private void assertBlank() {
-        assertTrue(node.recovered.values().stream().allMatch(saved -> saved.hardState().blank()));
+    private void assertLostData() {
+        assertTrue(node.recovered.values().stream().allMatch(saved -> saved.hardState().lostData()));
         for (int index = 1; node.recovered.containsKey(0) && index <= lastIndex(); index++) {
             assertEquals(batch(index).last().position(), node.store.entry(0, index).position());
         }
@@ -108,20 +108,20 @@ class DamageTest {
         node.settle();
         node.damage(batch(201));
         node.losePowerAndStart();
-        assertBlank();
+        assertLostData();
         assertEquals(200, lastIndex());
-        assertEquals(VOTED.withBlank(true), node.recovered.get(0).hardState());
+        assertEquals(VOTED.withLostData(true), node.recovered.get(0).hardState());
     }
 
     /** The old damage may be mended by the last rebuild, or still be there. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void blankLastsUntilTheHardStateIsSavedAgainAndOldDamageIsNotCountedTwice(boolean mends) throws IOException {
+    void lostDataLastsUntilTheHardStateIsSavedAgainAndOldDamageIsNotCountedTwice(boolean mends) throws IOException {
         node.damage(batch(50));
         node.disk.delete(Manifest.FILE);
         for (int start = 0; start < 3; start++) {
             node.losePowerAndStart();
-            assertBlank();
+            assertLostData();
             assertEquals(49, lastIndex());
             if (mends) {
                 node.tick(start);
@@ -136,7 +136,7 @@ class DamageTest {
         node.settle();
         node.losePowerAndStart();
         assertIntact();
-        assertTrue(node.recovered.get(1).hardState().blank());
+        assertTrue(node.recovered.get(1).hardState().lostData());
 
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
@@ -147,7 +147,7 @@ class DamageTest {
         node.damage(batch(20));
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
-        assertBlank();
+        assertLostData();
         assertEquals(19, lastIndex());
     }
 
@@ -157,7 +157,7 @@ class DamageTest {
         node.disk.flipBit(segment, Disk.SECTOR_BYTES, 0);
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
-        assertBlank();
+        assertLostData();
         assertEquals(200, lastIndex());
         node.store.save(0, VOTED);
         node.settle();
@@ -165,7 +165,7 @@ class DamageTest {
         node.disk.flipBit(segment, Disk.SECTOR_BYTES + 200, 0);
         node.disk.delete(Manifest.FILE);
         node.losePowerAndStart();
-        assertBlank();
+        assertLostData();
     }
 
     @Test
@@ -175,9 +175,9 @@ class DamageTest {
             node.disk.restore(before);
             node.disk.delete(name);
             node.start();
-            assertBlank();
+            assertLostData();
             node.losePowerAndStart();
-            assertBlank();
+            assertLostData();
         }
     }
 
@@ -189,7 +189,7 @@ class DamageTest {
                 node.disk.restore(before);
                 node.disk.truncate(name, size);
                 node.start();
-                assertBlank();
+                assertLostData();
                 assertTrue(lastIndex() > 20, "what came before the cut is kept");
             }
         }
@@ -351,7 +351,7 @@ class DamageTest {
         node.damage(replacement);
         node.disk.delete(Manifest.FILE);
         node.start();
-        assertBlank();
+        assertLostData();
         assertEquals(200, node.recovered.get(0).committed().index());
     }
 }

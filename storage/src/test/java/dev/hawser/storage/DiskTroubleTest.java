@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.catalog.Manifest;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskTroubleTest {
     private final Batches batches = new Batches(1);
-    private final Map<Integer, Position> last = new HashMap<>();
+    private final Map<Integer, LogPosition> last = new HashMap<>();
     private SteppedStore node;
 
     @BeforeEach
@@ -52,7 +52,7 @@ class DiskTroubleTest {
     @Test
     void aTicketIsReachedOnlyByItsOwnSyncEvenAfterATruncation() throws IOException {
         appendAndCommit(0);
-        Position kept = last.get(0);
+        LogPosition kept = last.get(0);
         append(0);
         long first = node.store.flush();
         SteppedStore.step(node.writer);
@@ -72,7 +72,7 @@ class DiskTroubleTest {
         appendAndCommit(0);
         append(1);
         append(0);
-        Position second = last.get(0);
+        LogPosition second = last.get(0);
         append(0);
         node.store.commit(0, 2);
         assertEquals(new Store.Head(2, 2), node.store.head(0, Batches.streamKey("s")));

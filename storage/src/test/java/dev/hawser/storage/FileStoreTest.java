@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.HardState;
@@ -83,7 +83,7 @@ class FileStoreTest {
     }
 
     private void fill(Store store, int entries) {
-        Position last = Batches.origin(0);
+        LogPosition last = Batches.origin(0);
         store.save(0, HardState.FOUNDING);
         for (int index = 1; index <= entries; index++) {
             SealedBatch batch = batches.next(0, last, index % 500 == 0 ? 1 << 20 : 500);
@@ -167,7 +167,7 @@ class FileStoreTest {
         SimulatedDisk disk = new SimulatedDisk(1);
         try (Store store = open(disk.mount(), Batches.CLUSTER, 1)) {
             disk.stallSyncs(true);
-            Position last = Batches.origin(0);
+            LogPosition last = Batches.origin(0);
             for (int index = 1; index <= 500; index++) {
                 SealedBatch batch = batches.next(0, last, 1000);
                 last = batch.last().position();

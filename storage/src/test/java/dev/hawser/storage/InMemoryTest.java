@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import java.io.IOException;
 import java.util.function.Function;
@@ -16,7 +16,7 @@ class InMemoryTest {
     private static final Id128 STREAM = Batches.streamKey("s");
 
     private final Batches batches = new Batches(1);
-    private Position last = Batches.origin(0);
+    private LogPosition last = Batches.origin(0);
     private SteppedStore node;
 
     @BeforeEach

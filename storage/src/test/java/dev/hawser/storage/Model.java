@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.BatchFormat;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -26,7 +26,7 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
     static final List<String> STREAMS = List.of("a", "b", "c", "d", "e");
 
     record Shard(int number, List<SealedBatch> batches, HardState hardState, long committed) {
-        Position last() {
+        LogPosition last() {
             return batches.isEmpty() ? Batches.origin(number) : batches.getLast().last().position();
         }
 
@@ -64,7 +64,7 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
     }
 
     Shard shard(int number) {
-        return shards.getOrDefault(number, new Shard(number, List.of(), HardState.BLANK, 0));
+        return shards.getOrDefault(number, new Shard(number, List.of(), HardState.LOST, 0));
     }
 
     Model with(Shard shard) {
@@ -83,7 +83,7 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
         return new Model(shards, Stream.concat(directoryRecords.stream(), Stream.of(directoryRecord)).toList());
     }
 
-    static Position last(SavedReplica saved) {
+    static LogPosition last(SavedReplica saved) {
         return saved.tail().isEmpty() ? saved.committed() : saved.tail().getLast().getLast();
     }
 
@@ -107,11 +107,11 @@ record Model(Map<Integer, Shard> shards, List<byte[]> directoryRecords) {
                     .toList();
             assertEquals(tail.size(), saved.tail().size());
             for (int i = 0; i < tail.size(); i++) {
-                List<Position> found = saved.tail().get(i);
+                List<LogPosition> found = saved.tail().get(i);
                 boolean spilled = maySpill(tail.get(i)) && found.equals(List.of(tail.get(i).end()));
                 assertTrue(spilled || found.equals(tail.get(i).entries().stream().map(Entry::position).toList()));
             }
-            List<Position> controls = new ArrayList<>();
+            List<LogPosition> controls = new ArrayList<>();
             for (Entry entry : shard.entries()) {
                 if (entry.body() instanceof ControlEntry) {
                     if (entry.index() <= shard.committed) {

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SavedReplica;
@@ -110,7 +110,7 @@ class RacingStoreTest {
     private void append(Store store, int id, int entries) {
         Shard shard = shards.get(id);
         List<SealedBatch> before = shard.tail.isEmpty() ? shard.committed : shard.tail;
-        Position last = before.isEmpty() ? Batches.origin(id) : before.getLast().last().position();
+        LogPosition last = before.isEmpty() ? Batches.origin(id) : before.getLast().last().position();
         shard.tail.add(Batches.of(id, shard.term, last,
                 IntStream.rangeClosed(1, entries).mapToObj(n -> batches.eventBatch("s", last.index() + n, 1, 40))
                         .toList()));

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.catalog.Manifest;
@@ -58,14 +58,14 @@ class RotModelTest {
     static void startAndRefill(Workload work) throws IOException {
         SteppedStore node = work.node;
         node.start();
-        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.hardState().blank());
+        boolean admitsLoss = node.recovered.values().stream().allMatch(saved -> saved.hardState().lostData());
         assertTrue(admitsLoss || work.model.describes(node.recovered, work.model.directoryRecords().size()),
                 "a loss went unnoticed");
         while (!refill(work)) {
             node.settle();
             node.start();
-            // The failure may have cut the refill short, leaving some replicas whole and the rest still blank.
-            node.recovered.forEach((number, saved) -> assertTrue(saved.hardState().blank()
+            // The failure may have cut the refill short, leaving some replicas whole and the rest still marked.
+            node.recovered.forEach((number, saved) -> assertTrue(saved.hardState().lostData()
                     || (saved.hardState().equals(work.model.shard(number).hardState())
                             && Model.last(saved).equals(work.model.shard(number).last())),
                     "a loss went unnoticed"));
@@ -92,7 +92,7 @@ class RotModelTest {
     }
 
     private static void refill(Store store, Model.Shard shard, SavedReplica saved) {
-        Set<Position> known = new HashSet<>(List.of(Batches.origin(shard.number())));
+        Set<LogPosition> known = new HashSet<>(List.of(Batches.origin(shard.number())));
         shard.batches().forEach(batch -> known.add(batch.last().position()));
         long held = 0;
         if (saved != null && known.contains(Model.last(saved))) {

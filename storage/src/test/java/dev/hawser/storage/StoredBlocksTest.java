@@ -79,7 +79,7 @@ class StoredBlocksTest {
     }
 
     private boolean admitsLoss() {
-        return node.recovered.values().stream().allMatch(saved -> saved.hardState().blank());
+        return node.recovered.values().stream().allMatch(saved -> saved.hardState().lostData());
     }
 
     @Test

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.catalog.Manifest;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +31,7 @@ class StreamNamesTest {
         NavigableSet<String> names = new TreeSet<>(BY_BYTES);
         SteppedStore node = new SteppedStore(1);
         Batches batches = new Batches(1);
-        Position last = Batches.origin(0);
+        LogPosition last = Batches.origin(0);
         while (names.size() < 3000) {
             String name = name(random);
             if (names.add(name)) {

@@ -128,7 +128,7 @@ class TrimTest {
         s.disk.kill();
         s.start();
         SavedReplica saved = Objects.requireNonNull(s.recovered.get(0));
-        assertTrue(saved.hardState().blank());
+        assertTrue(saved.hardState().lostData());
         assertEquals(0, saved.committed().index());
     }
 

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
@@ -29,7 +29,7 @@ final class Workload {
     private final Batches batches;
     private final List<Model> states = new ArrayList<>(List.of(Model.EMPTY));
     private final List<Flush> flushes = new ArrayList<>();
-    private final Set<Position> everCommitted = new HashSet<>();
+    private final Set<LogPosition> everCommitted = new HashSet<>();
     /** With an odd seed, the store gets only what release 0.1.0 wrote. */
     private final boolean withBlocks;
     private long term = 1;

@@ -8,7 +8,7 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
@@ -31,7 +31,7 @@ public final class ArchivedLog {
     private static final int NEAR_BYTES = 1 << 20;
 
     /** An entry's position, and the high half of its owner's id. */
-    public record Slot(Position position, long owner) {}
+    public record Slot(LogPosition position, long owner) {}
 
     private final Hash cluster;
     private final Base base;

@@ -10,7 +10,7 @@ import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -55,7 +55,7 @@ public final class BaseBuilder {
         this.verifies = verifies;
         pages = new PageWriter(objects, attempt, uploads);
         rows = previous == null
-                ? new VolumeRows(pages, Position.origin(objects.cluster(), objects.shard()), null)
+                ? new VolumeRows(pages, LogPosition.origin(objects.cluster(), objects.shard()), null)
                 : new VolumeRows(pages, previous.end(), previous.control());
         timeMillis = totalsBefore().timeMillis();
     }

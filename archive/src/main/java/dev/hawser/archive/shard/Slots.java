@@ -1,7 +1,7 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.List;
 record Slots(List<ArchivedLog.Slot> slots) {
     static final int PER_PAGE = 512;
 
-    static void write(Position position, long owner, WireWriter page) {
+    static void write(LogPosition position, long owner, WireWriter page) {
         if (page.size() == 0) {
             page.number(position.index());
         }
@@ -22,7 +22,7 @@ record Slots(List<ArchivedLog.Slot> slots) {
         WireReader in = new WireReader(page);
         List<ArchivedLog.Slot> slots = new ArrayList<>();
         for (long index = in.number(); in.hasMore(); index++) {
-            slots.add(new ArchivedLog.Slot(new Position(in.number(), index, Hash.read(in)), in.i64()));
+            slots.add(new ArchivedLog.Slot(new LogPosition(in.number(), index, Hash.read(in)), in.i64()));
         }
         return new Slots(slots);
     }

@@ -5,7 +5,7 @@ import dev.hawser.archive.table.Row;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -32,12 +32,12 @@ final class VolumeRows {
     private final List<Row> names = new ArrayList<>();
     private final WireWriter slots = new WireWriter();
     private final WireWriter value = new WireWriter();
-    Position end;
+    LogPosition end;
     @Nullable
     Entry control;
     long events;
 
-    VolumeRows(PageWriter pages, Position start, @Nullable Entry control) {
+    VolumeRows(PageWriter pages, LogPosition start, @Nullable Entry control) {
         this.pages = pages;
         end = start;
         this.control = control;
@@ -53,7 +53,7 @@ final class VolumeRows {
     }
 
     private void add(Block block, int entry) {
-        follow(new Position(block.term(entry), block.index(entry), block.hash(entry)), block.previous(entry),
+        follow(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)), block.previous(entry),
                 block.tenantId(entry));
         long[] words = new long[2 * block.events(entry)];
         block.copyEventKeys(entry, words, 0);
@@ -84,7 +84,7 @@ final class VolumeRows {
         names.add(new Row(Keys.name(tenantId, stream), new byte[0]));
     }
 
-    private void follow(Position position, Hash previous, Id128 owner) {
+    private void follow(LogPosition position, Hash previous, Id128 owner) {
         WireReader.require(position.index() == end.index() + 1 && previous.equals(end.hash()),
                 "its entries are not one chain");
         end = position;

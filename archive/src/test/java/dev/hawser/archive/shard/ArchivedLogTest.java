@@ -20,7 +20,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -56,7 +56,7 @@ class ArchivedLogTest {
     private final Seal seal;
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Long> versions = new TreeMap<>();
-    private Position end = Position.origin(CLUSTER, SHARD);
+    private LogPosition end = LogPosition.origin(CLUSTER, SHARD);
     private @Nullable Base base;
 
     ArchivedLogTest() {
@@ -156,7 +156,7 @@ class ArchivedLogTest {
         Volume volume = new Volume(1024);
         volume.add(batch(List.of(new ControlEntry(Configuration.founding(List.of(1)), 0,
                 new ElectionCertificate(
-                        new Ballot(SHARD, 1, false, 1, 1, Position.origin(CLUSTER, SHARD), new Electorate(0, 0)),
+                        new Ballot(SHARD, 1, false, 1, 1, LogPosition.origin(CLUSTER, SHARD), new Electorate(0, 0)),
                         List.of())))));
         for (int run = 0; run < runs; run++) {
             volume.add(Run.of(CLUSTER, batch(Stream.generate(() -> events(streams)).limit(Run.MAX_ENTRIES).toList())));

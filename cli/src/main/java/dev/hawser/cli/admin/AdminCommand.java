@@ -64,7 +64,7 @@ public abstract class AdminCommand extends HawserCommand {
         needing.stream().map(status::shard).forEach(shard -> shard.electorates().stream().flatMap(List::stream)
                 .filter(node -> !nodes.contains(node) && !shard.isRecovered(node))
                 .forEach(awaited::add));
-        return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no sure majority"
+        return "without " + Names.nodes(nodes) + ", " + Names.shards(needing) + " would have no recovered majority"
                 + (awaited.isEmpty() ? "" : " (down or catching up: " + Names.nodes(awaited) + ")")
                 + (status.damaged().isEmpty() ? "" : " (damaged: " + Names.nodes(status.damaged()) + ")");
     }

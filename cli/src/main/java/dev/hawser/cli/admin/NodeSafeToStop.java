@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code node safe-to-stop}. */
-@Command(description = "Check that every shard keeps a sure majority without some nodes, or a zone. Exits with 1 if not.")
+@Command(description = "Check that every shard keeps a recovered majority without some nodes, or a zone. Exits with 1 if not.")
 public final class NodeSafeToStop extends AdminCommand {
     record Verdict(boolean safe, Set<Integer> nodes, List<Integer> shardsAtRisk) {}
 

@@ -3,7 +3,7 @@ package dev.hawser.cli.proofs;
 import dev.hawser.api.Retirements;
 import dev.hawser.proof.ExportHead;
 import dev.hawser.proof.TrustRoot;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ sealed interface Verdict {
     /** The last entry of a shard that a proof covers. */
     record Through(int shard, long term, long index, String hash) {
         static Through of(CheckpointBody body) {
-            Position position = body.position();
+            LogPosition position = body.position();
             return new Through(body.shard(), position.term(), position.index(), position.hash().toString());
         }
     }

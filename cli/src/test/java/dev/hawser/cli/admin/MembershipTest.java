@@ -57,7 +57,7 @@ class MembershipTest {
         try (var cluster = new OperatedCluster(dir, 5, 4, Map.of()); var _ = new Traffic(cluster)) {
             cluster.ok("node safe-to-stop 4 5");
             cluster.stop(4, 5);
-            String why = "the directory and shards 0-3 would have no sure majority (down or catching up: nodes 4-5)";
+            String why = "the directory and shards 0-3 would have no recovered majority (down or catching up: nodes 4-5)";
             cluster.refused("node remove 3", why);
             cluster.refused("node safe-to-stop --zone zone-3", why);
             cluster.refused("keys revoke --node 3", why);

@@ -2,7 +2,7 @@ package dev.hawser.directory.topology;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public record Eras(List<Era> all) {
     }
 
     /** Whether the entry at this position is the first of an era. */
-    public boolean opens(int shard, Position position) {
+    public boolean opens(int shard, LogPosition position) {
         for (Era era : all) {
             if (era.term() == position.term() && Shards.ordinal(shard) < era.cuts().size()
                     && era.cut(shard).opening().equals(Id128.of(position.hash()))) {

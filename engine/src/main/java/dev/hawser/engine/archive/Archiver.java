@@ -19,7 +19,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -118,7 +118,7 @@ public final class Archiver {
 
     /** Completes once the archive has all that the shard had committed anywhere before now. Only a leader can. */
     public void flush(HostedShard shard, CompletableFuture<Void> done) {
-        CompletableFuture<Position> fresh = new CompletableFuture<>();
+        CompletableFuture<LogPosition> fresh = new CompletableFuture<>();
         fresh.whenComplete((position, refusal) -> loop.later(() -> {
             if (position == null || !leads(shard) || loop.platform.archive() == null) {
                 refuse(done);

@@ -8,7 +8,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.PageRef;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.storage.StoredBase;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class Trimmer {
             return;
         }
         fetch(shard, certificate, true, base -> {
-            Position trimmed = log.position(through);
+            LogPosition trimmed = log.position(through);
             if (trimmed != null && through > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
                 loop.store.rebase(new StoredBase(certificate, base, trimmed));
@@ -68,7 +68,7 @@ final class Trimmer {
      */
     void onOffer(HostedShard shard, ArchiveCertificate certificate, BooleanSupplier inForce) {
         Replica replica = shard.replica;
-        Position end = certificate.statement().end();
+        LogPosition end = certificate.statement().end();
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             replica.goOnFrom(end);
         } else if (replica.mayStartFrom(end)) {

@@ -7,7 +7,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * recognised by its hashes. The next start checks it like any other note.
  */
 final class NoteRepairs {
-    private record Stored(Position last, Hash checkpoint) {}
+    private record Stored(LogPosition last, Hash checkpoint) {}
 
     private final Loop loop;
     private final Flusher flusher;
@@ -114,7 +114,7 @@ final class NoteRepairs {
                     chain.add(entry);
                 }
             }
-            Position end = delta.checkpoint().body().position();
+            LogPosition end = delta.checkpoint().body().position();
             if (!chain.isEmpty() && chain.size() <= Delta.MAX_ENTRIES && chain.getLast().position().equals(end)
                     && stored.tailMap(note).values().stream().takeWhile(each -> each.last.index() <= end.index())
                             .anyMatch(each -> each.last.equals(end))) {

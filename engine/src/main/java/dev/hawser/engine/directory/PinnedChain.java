@@ -2,7 +2,7 @@ package dev.hawser.engine.directory;
 
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.message.Delta;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ import java.util.Set;
 final class PinnedChain {
     private final Directory directory;
     /** Consecutive, from a position that the copy has had. */
-    private final List<Position> traced = new ArrayList<>();
+    private final List<LogPosition> traced = new ArrayList<>();
     private final Set<Integer> sources = new HashSet<>();
 
     PinnedChain(Directory directory) {
@@ -26,7 +26,7 @@ final class PinnedChain {
 
     /** Whether the way is still unknown, so that no delta can be applied. */
     boolean isTracing() {
-        Position pin = directory.pinned();
+        LogPosition pin = directory.pinned();
         if (directory.hasReachedPin()) {
             traced.clear();
             return false;
@@ -50,10 +50,10 @@ final class PinnedChain {
         }
         sources.add(from);
         int before = traced.size();
-        Position pin = directory.pinned();
+        LogPosition pin = directory.pinned();
         for (Delta delta : deltas) {
             for (Entry entry : delta.entries()) {
-                Position last = traced.getLast();
+                LogPosition last = traced.getLast();
                 if (entry.index() == last.index() + 1 && entry.index() <= pin.index()) {
                     if (!entry.follows(last) || (entry.index() == pin.index() && !entry.position().equals(pin))) {
                         traced.clear();

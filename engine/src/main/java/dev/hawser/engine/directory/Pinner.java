@@ -7,7 +7,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class Pinner {
     private final Loop loop;
     private final FailureDetector failureDetector;
     private Signers covered;
-    private @Nullable Position next;
+    private @Nullable LogPosition next;
 
     Pinner(Loop loop, FailureDetector failureDetector) {
         this.loop = loop;

@@ -8,7 +8,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoredBase;
@@ -40,7 +40,7 @@ public final class Histories {
     /** The shards whose copy of their streams' heads has failed its check. */
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
     /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
-    private final LinkedHashMap<Place, Position> positions = new LinkedHashMap<>();
+    private final LinkedHashMap<Place, LogPosition> positions = new LinkedHashMap<>();
 
     public Histories(Loop loop) {
         this.loop = loop;
@@ -92,7 +92,7 @@ public final class Histories {
     }
 
     /** The position of a trimmed entry, if it is the last of them or has just been {@link #resolve resolved}. */
-    public @Nullable Position trimmedPosition(int shard, long index) {
+    public @Nullable LogPosition trimmedPosition(int shard, long index) {
         StoredBase stored = loop.store.trims().base(shard);
         if (stored == null || index > stored.trimmed().index()) {
             return null;
@@ -129,7 +129,7 @@ public final class Histories {
         }
     }
 
-    private void remember(Place place, Position position) {
+    private void remember(Place place, LogPosition position) {
         positions.put(place, position);
         if (positions.size() > MOST_POSITIONS) {
             positions.pollFirstEntry();

@@ -4,7 +4,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
@@ -87,7 +87,7 @@ public final class FailureDetector {
         Heartbeat said = own;
         boolean moving = awake - viewedAwakeAt < loop.settings.failureNanos();
         Heard last = heard.get(to);
-        Position synced = Objects.requireNonNull(loop.directory.position(directoryVersion));
+        LogPosition synced = Objects.requireNonNull(loop.directory.position(directoryVersion));
         return new Heartbeat(boot, moving ? said.condition() : said.condition().with(NodeHealth.LOOP_STUCK),
                 said.leadersWanted(), isRecent(last, awake) || of(to) != null, clientAccess.foundAt(to), now,
                 last == null ? 0 : last.heartbeat.sentAt() + (now - last.at), synced.index(), synced.hash(),
@@ -166,7 +166,7 @@ public final class FailureDetector {
 
     /** Whether this node's copy of the directory holds all that the sender has stored of its own. */
     public boolean holdsDirectoryOf(Heartbeat heartbeat) {
-        Position mine = loop.directory.position(heartbeat.directoryVersion());
+        LogPosition mine = loop.directory.position(heartbeat.directoryVersion());
         return mine != null && (heartbeat.directoryHash() == null || mine.hash().equals(heartbeat.directoryHash()));
     }
 

@@ -9,7 +9,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
@@ -251,15 +251,15 @@ public final class HostedShard implements Observer {
         });
     }
 
-    public void freshCommit(CompletableFuture<Position> result) {
+    public void freshCommit(CompletableFuture<LogPosition> result) {
         onceCommitted(0, result, result::complete);
     }
 
     /** Gives the position of an index, or with 0 that of a commit as new as this call; or else fails the result. */
-    private void onceCommitted(long index, CompletableFuture<?> result, Consumer<Position> then) {
+    private void onceCommitted(long index, CompletableFuture<?> result, Consumer<LogPosition> then) {
         Runnable refuse = () -> refuse(result);
         Runnable give = () -> {
-            Position position = dropped ? null : replica.log().position(index == 0 ? committed : index);
+            LogPosition position = dropped ? null : replica.log().position(index == 0 ? committed : index);
             if (position == null) {
                 refuse.run();
             } else {

@@ -7,7 +7,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.Configuration;
 import java.util.ArrayList;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class LogAudit {
     /** One open question: whether the log was true through {@code last}. */
     private static final class Doubt {
-        final Position last;
+        final LogPosition last;
         final long since;
         final List<Waits.Wait> requests = new ArrayList<>();
         /** The members whose rival entry, or with this node's own id whose log, is being put to the majority. */
         final Set<Integer> asking = new HashSet<>();
         /** By member, an entry that differs from a committed one. */
-        final Map<Integer, Position> rivals = new TreeMap<>();
+        final Map<Integer, LogPosition> rivals = new TreeMap<>();
         long comparedAt;
 
-        Doubt(Position last, long since) {
+        Doubt(LogPosition last, long since) {
             this.last = last;
             this.since = since;
             comparedAt = since;
@@ -126,21 +126,21 @@ final class LogAudit {
 
     /** Looks in a member's message for an entry that differs from a committed one. */
     void compare(int from, Message.ForShard message) {
-        Position theirs = switch (message) {
+        LogPosition theirs = switch (message) {
             case Message.Ack ack -> ack.synced();
             case Message.RepairResponse response -> response.batch().entries().stream().map(Entry::position)
                     .filter(each -> each.index() == log.committed().index()).findAny().orElse(null);
             default -> null;
         };
         if (doubt != null && theirs != null && theirs.index() <= log.committed().index()) {
-            Position mine = log.position(theirs.index());
+            LogPosition mine = log.position(theirs.index());
             if (mine != null && !mine.equals(theirs)) {
                 doubt.rivals.put(from, theirs);
             }
         }
     }
 
-    private void ask(Doubt open, int claimant, Position position, Runnable signed) {
+    private void ask(Doubt open, int claimant, LogPosition position, Runnable signed) {
         if (open.asking.add(claimant)) {
             shard.replica.askMajority(position, checkpoint -> loop.later(() -> {
                 open.asking.remove(claimant);

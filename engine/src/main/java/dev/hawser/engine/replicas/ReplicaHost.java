@@ -24,7 +24,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
@@ -253,7 +253,7 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
-    public @Nullable Position storedPosition(int shard, long index) {
+    public @Nullable LogPosition storedPosition(int shard, long index) {
         Store.Slot slot = loop.store.slot(shard, index);
         return slot == null ? histories.trimmedPosition(shard, index) : slot.position();
     }

@@ -69,7 +69,7 @@ public final class ShardSet {
         for (int id : loop.directory.hostedShards(loop.self())) {
             if (get(id) == null) {
                 boolean founding = firstBoot && loop.directory.orderedGeneration(id) == 0;
-                addEmpty(id, founding ? HardState.FOUNDING : HardState.BLANK, boot);
+                addEmpty(id, founding ? HardState.FOUNDING : HardState.LOST, boot);
             }
         }
         reconcile(all().stream().map(shard -> shard.id).toList());
@@ -81,7 +81,7 @@ public final class ShardSet {
             if (loop.directory.hosts(id, loop.self())) {
                 timers.markDue(id);
                 if (shard == null) {
-                    addEmpty(id, HardState.BLANK, loop.platform.random().nextLong());
+                    addEmpty(id, HardState.LOST, loop.platform.random().nextLong());
                 }
             } else if (shard != null
                     && shard.replica.log().configuration().target() <= loop.directory.orderedGeneration(id)) {

@@ -21,12 +21,12 @@ final class TermAudit {
     /** A member has acked in an earlier term from one time to the other, and been shown the proof each time. */
     private record Dissent(long since, long until) {}
 
-    private static final class Doubt {
+    private static final class Dispute {
         final long term;
         final Map<Integer, Dissent> dissents = new HashMap<>();
         long askAt;
 
-        Doubt(long term, long askAt) {
+        Dispute(long term, long askAt) {
             this.term = term;
             this.askAt = askAt;
         }
@@ -35,7 +35,7 @@ final class TermAudit {
     private final ShardSet set;
     private final Loop loop;
     /** By shard. */
-    private final Map<Integer, Doubt> doubts = new HashMap<>();
+    private final Map<Integer, Dispute> disputes = new HashMap<>();
 
     TermAudit(ShardSet set, Loop loop) {
         this.set = set;
@@ -50,30 +50,30 @@ final class TermAudit {
             return;
         }
         long now = loop.now();
-        Doubt doubt = doubts.compute(shard.id, (_, old) -> old != null && old.term == shard.replica.term()
+        Dispute dispute = disputes.compute(shard.id, (_, old) -> old != null && old.term == shard.replica.term()
                 ? old
-                : new Doubt(shard.replica.term(), now));
-        doubt.dissents.values().removeIf(dissent -> now - dissent.until > loop.timeouts.request());
+                : new Dispute(shard.replica.term(), now));
+        dispute.dissents.values().removeIf(dissent -> now - dissent.until > loop.timeouts.request());
         if (message instanceof Message.Ack ack && ack.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
                 && set.failureDetector.reachable(from)) {
-            doubt.dissents.merge(from, new Dissent(now, now), (old, _) -> new Dissent(old.since, now));
+            dispute.dissents.merge(from, new Dissent(now, now), (old, _) -> new Dissent(old.since, now));
         }
         Placement placement = loop.directory.topology().placement(shard.id);
         if (placement.generations().stream().skip(placement.settled())
-                .allMatch(generation -> isRefusedBy(generation.voters(), doubt))) {
-            doubts.remove(shard.id);
+                .allMatch(generation -> isRefusedBy(generation.voters(), dispute))) {
+            disputes.remove(shard.id);
             loop.alarm("retired keys had taken this node's replica of " + ReplicaDiagnosis.name(shard.id)
                     + " to a term that the other members refuse, so it has dropped it and copies again");
             set.replaceWithEmpty(shard);
-        } else if (now - doubt.askAt >= 0) {
-            doubt.askAt = now + loop.timeouts.retry();
+        } else if (now - dispute.askAt >= 0) {
+            dispute.askAt = now + loop.timeouts.retry();
             placement.hosts().stream().filter(node -> node != loop.self())
                     .forEach(node -> set.host.send(node, new Message.Probe(shard.id, 0)));
         }
     }
 
-    private boolean isRefusedBy(List<Integer> members, Doubt doubt) {
-        return members.stream().filter(node -> hasRefused(doubt.dissents.get(node))).count() >= Shards
+    private boolean isRefusedBy(List<Integer> members, Dispute dispute) {
+        return members.stream().filter(node -> hasRefused(dispute.dissents.get(node))).count() >= Shards
                 .majority(members.size());
     }
 

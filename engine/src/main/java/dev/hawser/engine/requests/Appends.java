@@ -19,7 +19,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -321,7 +321,7 @@ public final class Appends implements HostedShard.Listener {
         }
     }
 
-    private void remember(UnsequencedAppend unsequenced, Position position) {
+    private void remember(UnsequencedAppend unsequenced, LogPosition position) {
         if (written == null || written.term() != position.term()) {
             written = new RecentStreams(position.term(), position.index() - 1);
         }
@@ -332,7 +332,7 @@ public final class Appends implements HostedShard.Listener {
     @Override
     public void onCommit() {
         while (!proposed.isEmpty() && !shard.isDropped()) {
-            Position position = Objects.requireNonNull(proposed.getFirst().position);
+            LogPosition position = Objects.requireNonNull(proposed.getFirst().position);
             if (position.index() > shard.committed() || !shard.replica.log().holds(position)) {
                 return;
             }
@@ -379,7 +379,7 @@ public final class Appends implements HostedShard.Listener {
         return append;
     }
 
-    private Reply appended(PendingAppend append, long version, Position position, int added) {
+    private Reply appended(PendingAppend append, long version, LogPosition position, int added) {
         // The directory's entries belong to no tenant, and nothing reads them by token.
         String token = shard.id == Shards.DIRECTORY
                 ? ""

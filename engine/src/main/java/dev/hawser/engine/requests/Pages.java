@@ -18,7 +18,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Token;
@@ -134,7 +134,7 @@ public final class Pages {
     }
 
     Reply read(int shard, Request.Read read, Tenant tenant, @Nullable Token token, PendingRead pending) {
-        Position seen = token == null ? Position.origin(loop.cluster(), shard) : token.position();
+        LogPosition seen = token == null ? LogPosition.origin(loop.cluster(), shard) : token.position();
         if (token != null && !names(token, tenant)) {
             return BAD_TOKEN;
         }
@@ -171,7 +171,7 @@ public final class Pages {
 
     private boolean names(Token token, Tenant tenant) {
         if (token.position().index() == 0) {
-            return token.position().equals(Position.origin(loop.cluster(), token.shard()));
+            return token.position().equals(LogPosition.origin(loop.cluster(), token.shard()));
         }
         Store.Slot slot = slot(token.shard(), token.position().index());
         return slot.position().equals(token.position()) && slot.owner() == tenant.id().high();

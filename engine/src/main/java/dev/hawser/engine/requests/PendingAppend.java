@@ -8,7 +8,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class PendingAppend extends Pending {
     long lastVersion;
     long proposedAt;
     @Nullable
-    Position position;
+    LogPosition position;
 
     /** One of the node's own. */
     public PendingAppend(Loop loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {

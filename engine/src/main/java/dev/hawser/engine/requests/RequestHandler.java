@@ -28,11 +28,11 @@ public final class RequestHandler {
     /** The same whether or not the tenant exists. */
     private static final Reply.Failure FORBIDDEN = Reply.Failure.of(ErrorCode.FORBIDDEN,
             "the credential does not allow this on that tenant, or there is no such tenant");
-    private static final Reply.Failure TOO_MANY_DOUBTS = Reply.Failure
+    private static final Reply.Failure TOO_MANY_AWAITING = Reply.Failure
             .burst("too many requests wait for this node to look up their credential or tenant");
     private static final Reply.Failure DISK_STUCK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "this node's disk has stopped; ask another member");
-    private static final int MAX_DOUBTS = 1024;
+    private static final int MAX_AWAITING_DIRECTORY = 1024;
 
     private final Loop loop;
     private final ShardSet shards;
@@ -41,7 +41,7 @@ public final class RequestHandler {
     private final Reads reads;
     private final Admission admission;
     private final Arrivals arrivals;
-    private final AtomicInteger doubts = new AtomicInteger();
+    private final AtomicInteger awaitingDirectory = new AtomicInteger();
     /** Whether the disk's queue is full and it has lately finished nothing, which overload alone does not cause. */
     private volatile boolean diskStuck;
 
@@ -185,12 +185,12 @@ public final class RequestHandler {
             reply.accept(freshness.isBehindPeers()
                     ? Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory is behind")
                     : refusal);
-        } else if (doubts.incrementAndGet() > MAX_DOUBTS) {
-            doubts.decrementAndGet();
-            reply.accept(TOO_MANY_DOUBTS);
+        } else if (awaitingDirectory.incrementAndGet() > MAX_AWAITING_DIRECTORY) {
+            awaitingDirectory.decrementAndGet();
+            reply.accept(TOO_MANY_AWAITING);
         } else {
             Runnable again = () -> {
-                doubts.decrementAndGet();
+                awaitingDirectory.decrementAndGet();
                 handle(request, reservation, true, reply);
             };
             loop.post(() -> shards.waits.until(loop.now() + loop.timeouts.directoryWait(), again, again));

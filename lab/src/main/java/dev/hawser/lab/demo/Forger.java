@@ -11,7 +11,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
@@ -36,7 +36,7 @@ final class Forger implements AutoCloseable {
                 last.stream(),
                 Id128.random(random), List.of(event));
         int shard = last.body().shard();
-        Position end = last.body().position();
+        LogPosition end = last.body().position();
         Entry entry = new Entry(cluster, shard, end.term(), end.index() + 1, end.hash(),
                 new EventBatch(last.version() + 1, last.timeMillis(), unsequenced));
         Seal seal = new Signer(cluster, keys.signer().keyCertificate(), SigningKey.generate(random)).seal(entry.hash());

@@ -14,7 +14,7 @@ import dev.hawser.files.OwnerOnly;
 import dev.hawser.node.keys.KeyRing;
 import dev.hawser.node.keys.KnownTrust;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +53,7 @@ public record Bundle(Path folder) {
      * @param pin the directory's position at that topology, or null below the second level
      * @param settings add to or replace the usual lines of its configuration; by default it listens where others dial
      */
-    public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable Position pin,
+    public static Bundle create(Path folder, Genesis genesis, Topology topology, @Nullable LogPosition pin,
             Authority authority, NodeSpec node, Map<String, String> settings) throws IOException {
         return create(folder, genesis.cluster(), genesis.encode(), topology, pin,
                 FirstKeys.issue(genesis.cluster(), authority, node, firstEpoch(genesis, topology, authority), settings),
@@ -68,7 +68,7 @@ public record Bundle(Path folder) {
         return mayBeRestored && lowest > KeyRank.of(authority.epoch(), 1) ? KeyRank.epoch(lowest) : 1;
     }
 
-    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, @Nullable Position pin,
+    static Bundle create(Path folder, Hash cluster, byte[] genesis, Topology topology, @Nullable LogPosition pin,
             FirstKeys keys, NodeSpec node,
             Map<String, String> settings) throws IOException {
         Bundle bundle = new Bundle(folder);

@@ -8,7 +8,7 @@ import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
 import dev.hawser.transport.Trust;
@@ -61,8 +61,8 @@ public final class KnownTrust {
     private final Object saving = new Object();
     private volatile Facts facts;
     private volatile Facts saved;
-    private volatile @Nullable Position pin;
-    private volatile @Nullable Position savedPin;
+    private volatile @Nullable LogPosition pin;
+    private volatile @Nullable LogPosition savedPin;
 
     public KnownTrust(Path folder, Hash cluster) throws IOException {
         this.folder = folder;
@@ -74,7 +74,7 @@ public final class KnownTrust {
         facts = new Facts(authorities, file.required("authority-floor", Integer::parseUnsignedInt), floors,
                 file.optional("directory-generation", Integer::parseUnsignedInt, 0));
         saved = facts;
-        pin = file.<Optional<Position>>optional("directory-position", text -> Optional.of(position(text)),
+        pin = file.<Optional<LogPosition>>optional("directory-position", text -> Optional.of(position(text)),
                 Optional.empty()).orElse(null);
         savedPin = pin;
         peers = new Trust(cluster.toString(), Set.of(Identity.Role.NODE), this::inForce);
@@ -83,7 +83,7 @@ public final class KnownTrust {
         clients = new Trust(cluster.toString(), Set.of(Identity.Role.values()), () -> facts.authorities());
     }
 
-    public static void save(Path folder, Facts facts, @Nullable Position pin) throws IOException {
+    public static void save(Path folder, Facts facts, @Nullable LogPosition pin) throws IOException {
         StringBuilder text = new StringBuilder("# What this node has learned from the directory. The node edits it.\n");
         facts.authorities().forEach(ca -> text.append("authority = ").append(SettingsFile.encode(ca)).append('\n'));
         text.append("authority-floor = ").append(facts.authorityFloor()).append('\n');
@@ -110,13 +110,13 @@ public final class KnownTrust {
     }
 
     /** A position in the directory's log that any true copy reaches. Bundles of earlier releases have none. */
-    public Optional<Position> pinned() {
+    public Optional<LogPosition> pinned() {
         return Optional.ofNullable(pin);
     }
 
     /** Returns whether it is further on than the last. Follow it with {@link #persist}. */
-    public synchronized boolean pin(Position position) {
-        boolean further = position.index() > pinned().map(Position::index).orElse(0L);
+    public synchronized boolean pin(LogPosition position) {
+        boolean further = position.index() > pinned().map(LogPosition::index).orElse(0L);
         pin = further ? position : pin;
         return further;
     }
@@ -135,7 +135,7 @@ public final class KnownTrust {
         Facts known = facts;
         long version = directory.version();
         Topology copy = directory.topology();
-        return version < pinned().map(Position::index).orElse(0L)
+        return version < pinned().map(LogPosition::index).orElse(0L)
                 || copy.placement(Shards.DIRECTORY).settled() < known.directoryGeneration()
                 || copy.authorityFloor() < known.authorityFloor()
                 || known.floors().entrySet().stream().anyMatch(floor -> floor.getKey() != self
@@ -165,7 +165,7 @@ public final class KnownTrust {
     public void persist() throws IOException {
         synchronized (saving) {
             Facts known = facts;
-            Position position = pin;
+            LogPosition position = pin;
             if (!persisted()) {
                 save(folder, known, position);
                 saved = known;
@@ -179,12 +179,12 @@ public final class KnownTrust {
         return known.authorities().stream().skip(known.authorityFloor()).toList().reversed();
     }
 
-    private static Position position(String value) {
+    private static LogPosition position(String value) {
         if (!value.matches("[0-9]+ [0-9]+ [0-9a-f]{64}")) {
             throw new IllegalArgumentException("expected a term, an index and a hash");
         }
         List<String> parts = List.of(value.split(" ", -1));
-        return new Position(Long.parseLong(parts.get(0)), Long.parseLong(parts.get(1)), Hash.parse(parts.get(2)));
+        return new LogPosition(Long.parseLong(parts.get(0)), Long.parseLong(parts.get(1)), Hash.parse(parts.get(2)));
     }
 
     private static Map.Entry<Integer, Long> floor(String value) {

@@ -31,7 +31,7 @@ import dev.hawser.engine.loop.Counters;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
@@ -176,9 +176,9 @@ public final class AdminOperations {
     private Reply mark(byte[] body) {
         DirectoryView view = view();
         int self = node.config().node();
-        Optional<Position> known = body.length == 0
+        Optional<LogPosition> known = body.length == 0
                 ? Optional.empty()
-                : WireReader.whole(body, in -> in.bool() ? Optional.of(Position.read(in)) : Optional.empty());
+                : WireReader.whole(body, in -> in.bool() ? Optional.of(LogPosition.read(in)) : Optional.empty());
         if (known.isPresent() && !known.get().equals(directory.position(known.get().index()))) {
             return Reply.Failure.of(ErrorCode.BEHIND, "this node's copy of the directory does not hold that entry");
         }
@@ -192,7 +192,7 @@ public final class AdminOperations {
         if (directory.version() >= index && directory.level() < Build.SECOND_LEVEL) {
             return Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster is at the first level");
         }
-        Position position = directory.position(index);
+        LogPosition position = directory.position(index);
         return position == null
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
                 : result(position::write);

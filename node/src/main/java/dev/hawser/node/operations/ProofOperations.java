@@ -24,7 +24,7 @@ import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustEvidence;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
@@ -149,7 +149,7 @@ public final class ProofOperations {
         }
         // The time is taken first, so that the position covers all that was acknowledged before it.
         long now = System.currentTimeMillis();
-        Position position = freshCommit(shard);
+        LogPosition position = freshCommit(shard);
         WireWriter out = new WireWriter();
         new End(position, now,
                 engine.signer().seal(End.statement(directory.cluster(), tenant.id(), challenge, shard, position, now)))
@@ -211,7 +211,7 @@ public final class ProofOperations {
         return fromMajority(shard, engine.checkpoint(shard, index));
     }
 
-    private Position freshCommit(int shard) throws InterruptedException {
+    private LogPosition freshCommit(int shard) throws InterruptedException {
         return fromMajority(shard, engine.freshCommit(shard));
     }
 

@@ -14,7 +14,7 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ class ForgingPeerTest {
     }
 
     private static Frame forge(Signer signer) {
-        CheckpointBody body = new CheckpointBody(0, Position.origin(signer.cluster(), 0), 1);
+        CheckpointBody body = new CheckpointBody(0, LogPosition.origin(signer.cluster(), 0), 1);
         return new Frame(signer.cluster(),
                 Collections.nCopies(100, new Message.Cosignature(0, body, signer.seal(Hash.ZERO))));
     }

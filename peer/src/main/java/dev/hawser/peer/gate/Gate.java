@@ -7,7 +7,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -256,7 +256,7 @@ public final class Gate {
     /** As {@link #checkAppend}. That the entries form one chain of one term is in a run's encoding. */
     private @Nullable Rejection checkCopy(Message.Copy copy) {
         Run run = copy.run();
-        Position end = run.end();
+        LogPosition end = run.end();
         if (run.shard() != copy.shard()) {
             return Rejection.WRONG_SHARD;
         } else if (end.term() > copy.term()) {
@@ -287,7 +287,7 @@ public final class Gate {
     }
 
     private @Nullable Rejection checkAppend(Message.Append append) {
-        Position before = null;
+        LogPosition before = null;
         for (SealedBatch batch : append.batches()) {
             Rejection rejection = checkBatch(append.shard(), batch, append.term());
             if (rejection != null) {
@@ -308,7 +308,7 @@ public final class Gate {
         if (batch.weight() > SealedBatch.MAX_WEIGHT) {
             return Rejection.MALFORMED;
         }
-        Position before = null;
+        LogPosition before = null;
         for (Entry entry : batch.entries()) {
             if (entry.shard() != shard) {
                 return Rejection.WRONG_SHARD;
@@ -386,12 +386,12 @@ public final class Gate {
     }
 
     private @Nullable Rejection checkLastPosition(Message.VoteRequest voteRequest) {
-        Position last = voteRequest.ballot().last();
+        LogPosition last = voteRequest.ballot().last();
         SignedHead signedHead = voteRequest.tip();
         ElectionCertificate headTerm = voteRequest.headTerm();
         if (signedHead == null || headTerm == null) {
             boolean empty = signedHead == null && headTerm == null
-                    && last.equals(Position.origin(membership.cluster(), voteRequest.shard()));
+                    && last.equals(LogPosition.origin(membership.cluster(), voteRequest.shard()));
             return empty ? null : Rejection.UNPROVEN_POSITION;
         }
         boolean borneOut = signedHead.header().shard() == voteRequest.shard()

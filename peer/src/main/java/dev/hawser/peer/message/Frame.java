@@ -32,7 +32,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -152,7 +152,7 @@ public record Frame(Hash cluster, List<Message> messages) {
 
     private static @Nullable Message read(WireReader in, FrameEntries entries) {
         return switch (in.u8()) {
-            case 0 -> new Ack(Shards.read(in), in.number(), Position.read(in), Incarnation.read(in), in.number() - 1,
+            case 0 -> new Ack(Shards.read(in), in.number(), LogPosition.read(in), Incarnation.read(in), in.number() - 1,
                     in.bool(), in.number());
             case 1 -> new Append(Shards.read(in), in.number(), in.list(1 << 16, entries::readBatch));
             case 2 -> new AnnounceTerm(Shards.read(in), in.number(), ElectionCertificate.read(in));

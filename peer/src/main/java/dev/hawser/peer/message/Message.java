@@ -3,7 +3,7 @@ package dev.hawser.peer.message;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
@@ -85,7 +85,7 @@ public sealed interface Message {
      * @param wantsProof asks the leader for a checkpoint
      * @param echo the id of the {@link Probe} that this answers, or 0
      */
-    record Ack(int shard, long term, Position synced, Incarnation incarnation, long resendAfter, boolean wantsProof,
+    record Ack(int shard, long term, LogPosition synced, Incarnation incarnation, long resendAfter, boolean wantsProof,
             long echo)
             implements
                 ForShard {}

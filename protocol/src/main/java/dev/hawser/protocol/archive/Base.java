@@ -4,7 +4,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.wire.WireReader;
@@ -23,7 +23,8 @@ import java.util.List;
  * @param index where each entry, stream version and event id is; the oldest table first
  * @param heads each stream's version and greatest id, likewise. Replicas keep these on their own disks.
  */
-public record Base(int shard, Hash previous, long attempt, int volumeBytes, Position end, SignedHead tip, Entry control,
+public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogPosition end, SignedHead tip,
+        Entry control,
         Totals totals, List<Table> index, List<Table> heads) {
     private static final int FORMAT = 1;
 

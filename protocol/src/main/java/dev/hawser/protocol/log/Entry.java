@@ -2,14 +2,14 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** One entry of a shard's log. Its hash is never sent or taken on trust: it is computed from the content, here. */
 public final class Entry {
     private final Header header;
-    private final Position position;
+    private final LogPosition position;
     private final Body body;
 
     public Entry(Hash cluster, int shard, long term, long index, Hash previous, Body body) {
@@ -22,7 +22,7 @@ public final class Entry {
         return header;
     }
 
-    public Position position() {
+    public LogPosition position() {
         return position;
     }
 
@@ -46,7 +46,7 @@ public final class Entry {
         return position.hash();
     }
 
-    public boolean follows(Position before) {
+    public boolean follows(LogPosition before) {
         return index() == before.index() + 1 && term() >= before.term() && header.previous().equals(before.hash());
     }
 

@@ -4,7 +4,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -16,7 +16,7 @@ import java.util.Arrays;
 public final class EntryView {
     private final byte[] bytes;
     private final BatchLayout layout = new BatchLayout();
-    private final Position position;
+    private final LogPosition position;
     // A control entry leaves these as they are: it has no owner and no events.
     private long firstVersion = 1;
     private long timeMillis;
@@ -58,7 +58,7 @@ public final class EntryView {
         return format.digest(firstVersion, timeMillis, bytes, base, base + layout.headerEnd(), Arrays.asList(digests));
     }
 
-    public Position position() {
+    public LogPosition position() {
         return position;
     }
 

@@ -5,7 +5,7 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
@@ -19,8 +19,8 @@ public record Header(int shard, long term, long index, Hash previous, Hash owner
         return Sha256.of(tenantId.write(Domain.OWNER.begin()).number(index));
     }
 
-    public Position position(Hash cluster) {
-        return new Position(term, index, hash(cluster));
+    public LogPosition position(Hash cluster) {
+        return new LogPosition(term, index, hash(cluster));
     }
 
     Hash hash(Hash cluster) {

@@ -3,7 +3,7 @@ package dev.hawser.protocol.log;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -66,7 +66,7 @@ public final class Run implements Stretch {
             return count;
         }
 
-        public Run build(Hash cluster, Position end, Seal seal) {
+        public Run build(Hash cluster, LogPosition end, Seal seal) {
             return new Run(cluster, encodings.array(), Arrays.copyOf(bounds, 2 * count), weight, end, seal);
         }
     }
@@ -77,12 +77,12 @@ public final class Run implements Stretch {
     /** Where each entry's body starts, and where it ends. */
     private final int[] bounds;
     private final int weight;
-    private final Position end;
+    private final LogPosition end;
     private final Seal seal;
     /** A sender has no use for it. */
     private @Nullable Block entries;
 
-    private Run(Hash cluster, byte[] bytes, int[] bounds, int weight, Position end, Seal seal) {
+    private Run(Hash cluster, byte[] bytes, int[] bounds, int weight, LogPosition end, Seal seal) {
         this.cluster = cluster;
         this.bytes = bytes;
         this.bounds = bounds;
@@ -109,7 +109,7 @@ public final class Run implements Stretch {
             WireReader.require(entries.hash(entry).equals(entries.previous(entry + 1)), "a body breaks the chain");
         }
         Run run = new Run(cluster, entries.bytes(), bounds, entries.weight() + SealedBatch.OVERHEAD_WEIGHT,
-                new Position(entries.term(last), entries.index(last), entries.hash(last)), seal);
+                new LogPosition(entries.term(last), entries.index(last), entries.hash(last)), seal);
         run.entries = entries;
         return run;
     }
@@ -183,7 +183,7 @@ public final class Run implements Stretch {
     }
 
     @Override
-    public Position end() {
+    public LogPosition end() {
         return end;
     }
 

@@ -1,7 +1,7 @@
 package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.HardState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param controls the newest committed {@link ControlEntry} entry, if there is one, then all those in the tail
  * @param tip the end of the log, or null if it is empty
  */
-public record SavedReplica(HardState hardState, Position committed, List<List<Position>> tail, List<Entry> controls,
+public record SavedReplica(HardState hardState, LogPosition committed, List<List<LogPosition>> tail,
+        List<Entry> controls,
         @Nullable SignedHead tip) {
     public static SavedReplica empty(Hash cluster, int shard, HardState hardState) {
-        return new SavedReplica(hardState, Position.origin(cluster, shard), List.of(), List.of(), null);
+        return new SavedReplica(hardState, LogPosition.origin(cluster, shard), List.of(), List.of(), null);
     }
 }

@@ -2,7 +2,7 @@ package dev.hawser.protocol.log;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
@@ -47,7 +47,7 @@ public record SealedBatch(List<Entry> entries, Seal seal) implements Stretch {
     }
 
     @Override
-    public Position end() {
+    public LogPosition end() {
         return last().position();
     }
 

@@ -1,13 +1,13 @@
 package dev.hawser.protocol.log;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 
 /** Consecutive entries of one shard and term, with the leader's seal on the last, in either of their two forms. */
 public sealed interface Stretch permits SealedBatch, Run {
     long firstIndex();
 
     /** Of its last entry. */
-    Position end();
+    LogPosition end();
 
     /** About how many bytes it takes, encoded or in memory. */
     int weight();

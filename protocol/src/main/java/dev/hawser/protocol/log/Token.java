@@ -4,7 +4,7 @@ import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Names one committed entry for one tenant. A replica compares it with its own log; it moves nothing. The check value
  * ties it to the cluster and the tenant's secret id, so a token from elsewhere is refused without a look at any log.
  */
-public record Token(int shard, Position position) {
+public record Token(int shard, LogPosition position) {
     private static final int FORMAT = 1;
     private static final int MAX_CHARS = 160;
 
@@ -35,7 +35,7 @@ public record Token(int shard, Position position) {
         try {
             WireReader in = new WireReader(Base64.getUrlDecoder().decode(text));
             WireReader.require(in.u8() == FORMAT, "unknown token format");
-            Token token = new Token(in.smallNumber(), Position.read(in));
+            Token token = new Token(in.smallNumber(), LogPosition.read(in));
             // Comparing the text also refuses other spellings of the same bytes.
             return MessageDigest.isEqual(token.encode(cluster, tenantId).getBytes(StandardCharsets.US_ASCII),
                     text.getBytes(StandardCharsets.US_ASCII)) ? token : null;

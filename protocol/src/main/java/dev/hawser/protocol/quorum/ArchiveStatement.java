@@ -4,7 +4,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
@@ -16,7 +16,7 @@ import dev.hawser.wire.WireWriter;
  * @param previous the digest of the base that this one follows, or zero
  * @param base the digest that covers the volume's bytes, the index and the streams' heads
  */
-public record ArchiveStatement(int shard, int generation, Hash previous, Position end, Hash base) {
+public record ArchiveStatement(int shard, int generation, Hash previous, LogPosition end, Hash base) {
     public Hash digest(Hash cluster) {
         return Sha256.of(write(cluster.write(Domain.ARCHIVED.begin())));
     }
@@ -26,6 +26,7 @@ public record ArchiveStatement(int shard, int generation, Hash previous, Positio
     }
 
     public static ArchiveStatement read(WireReader in) {
-        return new ArchiveStatement(Shards.read(in), in.smallNumber(), Hash.read(in), Position.read(in), Hash.read(in));
+        return new ArchiveStatement(Shards.read(in), in.smallNumber(), Hash.read(in), LogPosition.read(in),
+                Hash.read(in));
     }
 }

@@ -4,7 +4,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
@@ -14,7 +14,8 @@ import dev.hawser.wire.WireWriter;
  *
  * @param preVote a pre-vote only allows the election to start. The encoded flag is set for a real vote.
  */
-public record Ballot(int shard, long term, boolean preVote, int candidate, long candidateIncarnationId, Position last,
+public record Ballot(int shard, long term, boolean preVote, int candidate, long candidateIncarnationId,
+        LogPosition last,
         Electorate electorate) {
     public Ballot asBinding() {
         return new Ballot(shard, term, false, candidate, candidateIncarnationId, last, electorate);
@@ -32,7 +33,7 @@ public record Ballot(int shard, long term, boolean preVote, int candidate, long 
 
     public static Ballot read(WireReader in) {
         Ballot ballot = new Ballot(Shards.read(in), in.number(), !in.bool(), in.smallNumber(), in.i64(),
-                Position.read(in), Electorate.read(in));
+                LogPosition.read(in), Electorate.read(in));
         WireReader.require(ballot.term > ballot.last.term(), "a term must be later than the last entry's");
         return ballot;
     }

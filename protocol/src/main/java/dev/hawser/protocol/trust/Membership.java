@@ -3,7 +3,7 @@ package dev.hawser.protocol.trust;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.VerifyingKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public interface Membership {
     int authorityFloor();
 
     /** Whether the authority has named this very entry as the shard's first after a restore. */
-    default boolean opensEra(int shard, Position position) {
+    default boolean opensEra(int shard, LogPosition position) {
         return false;
     }
 

@@ -2,7 +2,7 @@ package dev.hawser.protocol.trust;
 
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Header;
@@ -22,7 +22,7 @@ public record MembershipProof(Header header, ControlEntry controlEntry, List<Hea
     /** Checks that the checkpoint covers the configuration; who signed the checkpoint is for the caller to check. */
     void requireChained(Hash cluster) {
         boolean chained = header.shard() == Shards.DIRECTORY && header.bodyDigest().equals(controlEntry.digest());
-        Position last = header.position(cluster);
+        LogPosition last = header.position(cluster);
         for (Header next : following) {
             chained &= next.previous().equals(last.hash());
             last = next.position(cluster);

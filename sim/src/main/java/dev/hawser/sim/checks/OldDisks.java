@@ -44,8 +44,9 @@ final class OldDisks extends Check {
             RecoveryStatus now = replica == null ? null : replica.incarnation().recoveryStatus();
             past.recoveryStatuses[at] = now;
             if (replica != null && now == RecoveryStatus.RECOVERED && before != RecoveryStatus.RECOVERED) {
-                requireCaughtUp(boot, replica.shard(), "is sure of");
-                world.reach(before == RecoveryStatus.EMPTY ? Landmark.BLANK_CAUGHT_UP : Landmark.BECAME_SURE, boot);
+                requireCaughtUp(boot, replica.shard(), "has recovered");
+                world.reach(before == RecoveryStatus.EMPTY ? Landmark.EMPTY_CAUGHT_UP : Landmark.BECAME_RECOVERED,
+                        boot);
             }
         }
     }
@@ -64,7 +65,7 @@ final class OldDisks extends Check {
         }
     }
 
-    /** A term is won by a majority that is sure or vouched for, or else by everyone. */
+    /** A term is won by a majority that is recovered or vouched for, or else by everyone. */
     @Override
     public void made(History.Fact fact) {
         if (!(fact.entry.body() instanceof ControlEntry controlEntry)

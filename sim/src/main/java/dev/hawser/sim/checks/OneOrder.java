@@ -2,7 +2,7 @@ package dev.hawser.sim.checks;
 
 import static dev.hawser.protocol.Shards.DIRECTORY;
 
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
@@ -49,7 +49,7 @@ final class OneOrder extends Check {
         int before = (int) batch.first().index() - 1;
         require(before >= shadow.committed, () -> boot + " overwrites its commit with " + Words.of(batch.first()));
         require(before <= shadow.log.size() && batch.first().header().previous().equals(before == 0
-                ? Position.origin(world.cluster(), batch.shard()).hash()
+                ? LogPosition.origin(world.cluster(), batch.shard()).hash()
                 : shadow.log.get(before - 1).entry.hash()),
                 () -> boot + " stores " + Words.of(batch.first()) + ", which does not link to its log");
     }
@@ -65,7 +65,7 @@ final class OneOrder extends Check {
 
     @Override
     public void stepped(Boot boot) {
-        Position applied = boot.engine().directory().position();
+        LogPosition applied = boot.engine().directory().position();
         List<History.Fact> log = history.log(DIRECTORY);
         require(applied.index() == 0 || history.isExcused(boot, applied)
                 || (applied.index() <= log.size()

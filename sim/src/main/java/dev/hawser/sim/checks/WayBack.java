@@ -2,7 +2,7 @@ package dev.hawser.sim.checks;
 
 import dev.hawser.directory.Build;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.WatchedStore;
 import dev.hawser.sim.world.Words;
@@ -32,7 +32,7 @@ final class WayBack extends Check {
     @Override
     public void stepped(Boot boot) {
         if (!hasRisen(boot)) {
-            Position pin = boot.machine.pin();
+            LogPosition pin = boot.machine.pin();
             require(pin == null || pin.index() == 0, () -> boot + " pins the directory before the level has risen");
             for (WatchedStore.Shadow shadow : boot.store().shadows().values()) {
                 require(shadow.syncedHardState.fence() == 0, () -> boot + " saves a fence before the level has risen");

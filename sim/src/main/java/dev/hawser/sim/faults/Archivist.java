@@ -10,7 +10,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
@@ -128,7 +128,7 @@ public final class Archivist {
         operator.restored();
     }
 
-    private void require(int shard, Position end, @Nullable String damage) {
+    private void require(int shard, LogPosition end, @Nullable String damage) {
         List<History.Fact> log = world.history.log(shard);
         if (damage != null || end.index() < promised[Shards.ordinal(shard)] || end.index() > log.size()
                 || (end.index() > 0 && !log.get((int) end.index() - 1).entry.position().equals(end))) {

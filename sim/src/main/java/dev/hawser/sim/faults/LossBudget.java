@@ -62,7 +62,7 @@ final class LossBudget {
         return lost;
     }
 
-    /** A machine is whole again once it is sure, on disk, of every shard that it has a part in. */
+    /** A machine is whole again once it has recovered, on disk, every shard that it has a part in. */
     void review(Machine machine) {
         machine.reviewRot();
         Boot boot = machine.boot();

@@ -33,7 +33,7 @@ public final class Nemesis implements Watcher {
     private static final List<Landmark> DELICATE = List.of(Landmark.ELECTION, Landmark.VOTE, Landmark.TRUNCATION,
             Landmark.ALL_MEMBER_ELECTION, Landmark.STOOD_ASIDE, Landmark.LEARNERS, Landmark.JOINT_ROSTER,
             Landmark.MOVE_FINISHED,
-            Landmark.DIRECTORY_MOVED, Landmark.HAND_OVER, Landmark.BLANK_CAUGHT_UP, Landmark.BECAME_SURE,
+            Landmark.DIRECTORY_MOVED, Landmark.HAND_OVER, Landmark.EMPTY_CAUGHT_UP, Landmark.BECAME_RECOVERED,
             Landmark.KEY_ADOPTED, Landmark.REPLICA_DROPPED, Landmark.APPENDED);
 
     private final World world;

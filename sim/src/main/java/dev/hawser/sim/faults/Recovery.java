@@ -14,7 +14,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.world.Boot;
@@ -82,7 +82,7 @@ public final class Recovery {
         Boot before = Objects.requireNonNull(machine.boot());
         long version = before.engine().directory().version();
         List<Integer> shards = before.engine().directory().hostedShards(machine.node).stream().toList();
-        List<Position> ends = shards.stream().map(shard -> replica(before, shard).log().committed()).toList();
+        List<LogPosition> ends = shards.stream().map(shard -> replica(before, shard).log().committed()).toList();
         machine.disk.clearFaults();
         machine.killAndDeleteManifest();
         Boot after = machine.start();
@@ -224,7 +224,7 @@ public final class Recovery {
             return (replica != null) == placement.hosts(boot.node()) ? null : "is not where the directory says";
         }
         if (replica.incarnation().recoveryStatus() != RecoveryStatus.RECOVERED || !replica.isLed()) {
-            return "is not sure and led";
+            return "is not recovered and led";
         }
         int length = world.history.log(shard).size();
         if (replica.log().committed().index() != length || replica.log().last().index() != length) {

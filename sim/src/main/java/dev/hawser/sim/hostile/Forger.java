@@ -7,7 +7,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
@@ -48,21 +48,21 @@ public final class Forger {
                 new UnsequencedAppend(owner.id(), tenant, stream, Id128.random(world.dice), List.of(event)));
     }
 
-    public SealedBatch batch(Signer sealer, int shard, long term, Position after, Body body) {
+    public SealedBatch batch(Signer sealer, int shard, long term, LogPosition after, Body body) {
         Entry entry = new Entry(world.cluster(), shard, term, after.index() + 1, after.hash(), body);
         return new SealedBatch(List.of(entry), sealer.seal(entry.hash()));
     }
 
     /** A chain of these bodies, with a seal on the last. */
-    public Run run(Signer sealer, int shard, long term, Position after, List<? extends Body> bodies) {
+    public Run run(Signer sealer, int shard, long term, LogPosition after, List<? extends Body> bodies) {
         List<Entry> entries = chain(world.cluster(), shard, term, after, bodies);
         return Run.of(world.cluster(), new SealedBatch(entries, sealer.seal(entries.getLast().hash())));
     }
 
-    static List<Entry> chain(Hash cluster, int shard, long term, Position after, List<? extends Body> bodies) {
+    static List<Entry> chain(Hash cluster, int shard, long term, LogPosition after, List<? extends Body> bodies) {
         List<Entry> entries = new ArrayList<>();
         for (Body body : bodies) {
-            Position before = entries.isEmpty() ? after : entries.getLast().position();
+            LogPosition before = entries.isEmpty() ? after : entries.getLast().position();
             entries.add(new Entry(cluster, shard, term, before.index() + 1, before.hash(), body));
         }
         return entries;
@@ -74,7 +74,7 @@ public final class Forger {
         return new Message.Entries(block, sealer.seal(block.root()), new BitSet());
     }
 
-    /** Each voter claims to be sure, as the incarnation that the configuration seats. */
+    /** Each voter claims to be recovered, as the incarnation that the configuration seats. */
     public ElectionCertificate proof(Ballot ballot, Configuration configuration, List<Signer> voters) {
         return new ElectionCertificate(ballot, voters.stream().map(voter -> vote(voter, ballot,
                 new Incarnation(

@@ -3,7 +3,7 @@ package dev.hawser.sim.hostile;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Entry;
@@ -174,7 +174,7 @@ public final class Lies {
         if (fields.bodies.isEmpty()) {
             throw new IllegalArgumentException("a run without entries has no start");
         }
-        Position before = new Position(fields.term, fields.firstIndex - 1, fields.previous);
+        LogPosition before = new LogPosition(fields.term, fields.firstIndex - 1, fields.previous);
         return Run.of(cluster,
                 new SealedBatch(Forger.chain(cluster, fields.shard, fields.term, before, fields.bodies), fields.seal));
     }

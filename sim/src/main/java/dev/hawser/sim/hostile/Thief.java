@@ -12,7 +12,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.Incarnation;
@@ -176,7 +176,7 @@ public final class Thief implements Watcher {
         Tenant tenant = world.history.directory().tenants().stream()
                 .filter(each -> each.shards().contains(replica.shard())).findFirst().orElse(null);
         List<SealedBatch> batches = new ArrayList<>();
-        Position last = replica.log().last();
+        LogPosition last = replica.log().last();
         for (int left = dice.among(1, 2, 30); tenant != null && left > 0; left--) {
             String stream = newStream(tenant, replica.shard());
             batches.add(forger.batch(leader, replica.shard(), last.term(), last,

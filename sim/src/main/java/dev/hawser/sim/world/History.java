@@ -11,7 +11,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -143,7 +143,7 @@ public final class History {
     }
 
     /** No other machine may take a forgery from the one that was misled. */
-    public boolean isExcused(Boot boot, Position position) {
+    public boolean isExcused(Boot boot, LogPosition position) {
         return excused.getOrDefault(boot.machine, Set.of()).contains(position.hash());
     }
 
@@ -157,7 +157,7 @@ public final class History {
         return isForged(fact.entry.position());
     }
 
-    private boolean isForged(Position position) {
+    private boolean isForged(LogPosition position) {
         return forgeries.contains(position.hash());
     }
 

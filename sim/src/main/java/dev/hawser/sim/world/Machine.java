@@ -2,7 +2,7 @@ package dev.hawser.sim.world;
 
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.SimulatedDisk;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public final class Machine {
     Supplier<MachineLoad> load = () -> new MachineLoad(1, 0.9, 0);
     /** The position of the directory that the bundle pins. */
     @Nullable
-    Position pin;
+    LogPosition pin;
     Signer signer;
     boolean firstBoot;
 
@@ -61,7 +61,7 @@ public final class Machine {
         return boot;
     }
 
-    public @Nullable Position pin() {
+    public @Nullable LogPosition pin() {
         return pin;
     }
 
@@ -162,7 +162,7 @@ public final class Machine {
         disk.delete(Manifest.FILE);
     }
 
-    /** Records that every replica here is sure again. */
+    /** Records that every replica here is recovered again. */
     public void markCaughtUp() {
         behind = false;
     }

@@ -1,7 +1,7 @@
 package dev.hawser.sim.world;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Entry;
@@ -35,7 +35,7 @@ public final class WatchedStore implements Store {
         public int committed;
         /** The log also lists what has been trimmed: this many entries. */
         public int trimmed;
-        public HardState syncedHardState = HardState.BLANK;
+        public HardState syncedHardState = HardState.LOST;
         private int cuts;
     }
 
@@ -64,7 +64,7 @@ public final class WatchedStore implements Store {
 
     private void recover(int shard, SavedReplica saved) {
         Shadow shadow = shadow(shard);
-        Position last = saved.tail().isEmpty() ? saved.committed() : saved.tail().getLast().getLast();
+        LogPosition last = saved.tail().isEmpty() ? saved.committed() : saved.tail().getLast().getLast();
         for (History.Fact fact = world.history.fact(last.hash()); fact != null; fact = fact.before) {
             fact.syncedBy.set(boot.node());
             shadow.log.addFirst(fact);

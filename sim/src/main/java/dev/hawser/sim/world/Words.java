@@ -6,7 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.consensus.Replica;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 public final class Words {
     private Words() {}
 
-    public static String of(Position position) {
+    public static String of(LogPosition position) {
         return position.term() + "." + position.index() + "/" + brief(position.hash().a());
     }
 

@@ -14,7 +14,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
@@ -123,7 +123,7 @@ class BlockAcksTest {
     @Test
     void anAckOfAKeyThatHasSignedTwoEntriesForOnePlaceDoesNotCount() {
         Stage.play(s -> {
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             SealedBatch second = s.forger.batch(s.a.signer(), 0, end.term(), end, s.forger.eventBatch(TENANT, STREAM));
             Withheld block = Withheld.fromB(s);
             block.deliverBlock();
@@ -169,7 +169,7 @@ class BlockAcksTest {
         Stage.play(s -> {
             s.b.stallDisk(true);
             s.commit(s.a);
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             s.until("B has the entry", () -> s.last(s.b).equals(end));
             s.a.kill();
             s.until("B is in the next term", () -> s.replica(s.b).term() > end.term());
@@ -182,7 +182,7 @@ class BlockAcksTest {
     void anEntryThatIsReplacedInItsTermIsNeitherAckedNorCounted() {
         Stage.play(s -> {
             Signer stolen = s.a.signer();
-            Position end = s.last(s.b);
+            LogPosition end = s.last(s.b);
             SealedBatch forged = s.forger.batch(stolen, 0, end.term(), end, s.forger.eventBatch(TENANT, STREAM));
             Message.Entries forgedBlock = s.forger.block(stolen, List.of(forged));
             s.world.history.tolerate(forged.first());

@@ -11,7 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Request;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
@@ -147,7 +147,7 @@ class CopiedRunsTest {
             s.a.kill();
             s.a.disk.truncate("snapshot", 0);
             s.a.start();
-            assertFalse(s.replica(s.a).hardState().blank(), "the log is whole");
+            assertFalse(s.replica(s.a).hardState().lostData(), "the log is whole");
             assertServesAll(s, s.a);
         });
     }
@@ -220,7 +220,7 @@ class CopiedRunsTest {
     void aSpilledEntryThatCannotBeReadIsNotTakenForAnother() {
         Stage.play(s -> {
             Written victim = insideARun(spillOnB(s, 100).subList(50, 70));
-            Position end = s.replica(s.a).log().position(victim.index);
+            LogPosition end = s.replica(s.a).log().position(victim.index);
             s.isolate(s.b);
             damage(s, s.b, victim);
             s.until("B cannot read it", () -> s.replica(s.b).log().position(victim.index) == null);

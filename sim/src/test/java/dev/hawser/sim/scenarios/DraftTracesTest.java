@@ -18,7 +18,7 @@ import dev.hawser.api.Request;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Header;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
@@ -163,7 +163,7 @@ class DraftTracesTest {
     @Test
     void aClaimedLastIndexWinsNoVote() {
         Stage.play(s -> {
-            Position real = s.last(s.e);
+            LogPosition real = s.last(s.e);
             s.isolate(s.d, s.e);
             Reply.Appended x = s.commit(s.a);
             Stage.Dam campaigns = s.dam((_, _, message) -> message instanceof Message.VoteRequest);
@@ -171,7 +171,7 @@ class DraftTracesTest {
             s.until("B would vote", () -> !s.replica(s.b).isLed());
 
             Header header = new Header(0, real.term(), 1_000_000_000, real.hash(), Hash.ZERO, Hash.ZERO);
-            Position claimed = header.position(s.world.cluster());
+            LogPosition claimed = header.position(s.world.cluster());
             Ballot ballot = new Ballot(0, real.term() + 1, true, s.e.node, s.replica(s.e).incarnation().incarnationId(),
                     claimed,
                     new Electorate(0, 0));
@@ -194,7 +194,7 @@ class DraftTracesTest {
             original.pause(true);
             Machine twin = s.world.addTwin(s.c);
             twin.start();
-            s.until("the twin is sure",
+            s.until("the twin is recovered",
                     () -> s.replica(twin).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
             s.isolate(s.a, s.b, s.c);
             original.pause(false);
@@ -291,7 +291,7 @@ class DraftTracesTest {
     @Test
     void aTornRunIsDroppedWholeAndFetchedAgain() {
         Stage.play(s -> {
-            Position before = s.last(s.b);
+            LogPosition before = s.last(s.b);
             List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
             Message.Append run = loseAsOneRun(s, three);
             s.allBut(s.a).forEach(node -> s.deliver(s.a, node, run));
@@ -326,7 +326,7 @@ class DraftTracesTest {
     @Test
     void aTornBlockIsDroppedWholeAndFetchedAgain() {
         Stage.play(s -> {
-            Position before = s.last(s.b);
+            LogPosition before = s.last(s.b);
             List<Request.Append> three = List.of(s.newAppend(), s.newAppend(), s.newAppend());
             three.forEach(append -> s.world.call(s.a.boot(), append, 0, _ -> {}));
             s.until("B has written the block", () -> s.last(s.b).index() > before.index() + 2

@@ -9,7 +9,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block's entries meet every check that an append's do, and each is refused by itself. */
 class HostileBlocksTest {
-    private static SealedBatch after(Stage s, Position end, EventBatch body) {
+    private static SealedBatch after(Stage s, LogPosition end, EventBatch body) {
         return s.forger.batch(s.a.signer(), 0, end.term(), end, body);
     }
 
@@ -81,21 +81,21 @@ class HostileBlocksTest {
         Stage.play(5, 2, s -> {
             s.operator.createTenant("neighbour", 1, _ -> {});
             s.settle();
-            Position end = s.last(s.b);
+            LogPosition end = s.last(s.b);
             EventBatch ours = s.forger.eventBatch(TENANT, STREAM);
             assertRejected(s, Rejection.WRONG_SHARD, block(s, after(s, end, s.forger.eventBatch("neighbour", STREAM))));
             assertRejected(s, Rejection.MISROUTED, block(s, s.forger.batch(s.a.signer(), 2, end.term(), end, ours)));
             assertRejected(s, Rejection.MALFORMED,
                     block(s, after(s, end, new EventBatch(WireReader.MAX_NUMBER - 1, 0, ours.unsequenced()))));
             assertRejected(s, Rejection.BROKEN_CHAIN,
-                    block(s, after(s, new Position(end.term(), end.index(), Hash.ZERO), ours)));
+                    block(s, after(s, new LogPosition(end.term(), end.index(), Hash.ZERO), ours)));
         });
     }
 
     @Test
     void aWrongTerm() {
         Stage.play(s -> {
-            Position end = s.last(s.e);
+            LogPosition end = s.last(s.e);
             assertRejected(s, Rejection.UNPROVEN_TERM, block(s,
                     s.forger.batch(s.a.signer(), 0, end.term() + 1, end, s.forger.eventBatch(TENANT, STREAM))));
 

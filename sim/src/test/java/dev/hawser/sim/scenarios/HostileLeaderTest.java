@@ -7,7 +7,7 @@ import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
@@ -31,7 +31,7 @@ class HostileLeaderTest {
 
     private static Message.Append append(Stage s, int runs, EventBatch eventBatch) {
         List<SealedBatch> chain = new ArrayList<>();
-        for (Position end = s.last(s.a); chain.size() < runs; end = chain.getLast().last().position()) {
+        for (LogPosition end = s.last(s.a); chain.size() < runs; end = chain.getLast().last().position()) {
             chain.add(s.forger.batch(s.a.signer(), 0, end.term(), end, eventBatch));
         }
         return new Message.Append(0, s.last(s.a).term(), chain);

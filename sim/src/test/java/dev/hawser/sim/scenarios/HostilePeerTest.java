@@ -27,7 +27,7 @@ import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
@@ -63,7 +63,7 @@ class HostilePeerTest {
         return new Message.Append(batch.shard(), batch.first().term(), List.of(batch));
     }
 
-    private static Message ack(Stage s, Machine from, Position synced) {
+    private static Message ack(Stage s, Machine from, LogPosition synced) {
         return new Message.Ack(0, s.last(s.a).term(), synced, s.replica(from).incarnation(), -1, false, 0);
     }
 
@@ -106,7 +106,7 @@ class HostilePeerTest {
         Stage.play(5, 2, s -> {
             s.operator.createTenant("neighbour", 1, _ -> {});
             s.settle();
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             EventBatch ours = s.forger.eventBatch(TENANT, STREAM);
             s.assertRejected(Rejection.WRONG_SHARD, s.a.signer(), s.b,
                     new Message.Append(0, end.term(), List.of(s.forger.batch(s.a.signer(), 1, end.term(), end, ours))));
@@ -120,7 +120,7 @@ class HostilePeerTest {
     @Test
     void aWrongTerm() {
         Stage.play(s -> {
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             EventBatch eventBatch = s.forger.eventBatch(TENANT, STREAM);
             SealedBatch later = s.forger.batch(s.a.signer(), 0, end.term() + 1, end, eventBatch);
             s.assertRejected(Rejection.UNPROVEN_TERM, s.a.signer(), s.b, append(later));
@@ -137,10 +137,10 @@ class HostilePeerTest {
     @Test
     void aWrongLink() {
         Stage.play(s -> {
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             EventBatch eventBatch = s.forger.eventBatch(TENANT, STREAM);
             SealedBatch astray = s.forger.batch(s.a.signer(), 0, end.term(),
-                    new Position(end.term(), end.index(), Hash.ZERO),
+                    new LogPosition(end.term(), end.index(), Hash.ZERO),
                     eventBatch);
             s.assertRejected(Rejection.BROKEN_CHAIN, s.a.signer(), s.b, append(astray));
             // The seal is on the second entry, which does not link to the first.
@@ -156,12 +156,12 @@ class HostilePeerTest {
             s.dam(Message.Append.class, s.c, s.d, s.e);
             Call x = s.send(s.a, s.newAppend());
             s.run(50 * MILLI);
-            Position pending = s.last(s.a);
-            Message wrongHash = ack(s, s.c, new Position(pending.term(), pending.index(), s.last(s.c).hash()));
+            LogPosition pending = s.last(s.a);
+            Message wrongHash = ack(s, s.c, new LogPosition(pending.term(), pending.index(), s.last(s.c).hash()));
             s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.a, wrongHash);
             s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.b, wrongHash);
             s.assertRejected(Rejection.FALSE_ACK, s.c.signer(), s.a,
-                    ack(s, s.c, new Position(pending.term(), 1_000_000_000, pending.hash())));
+                    ack(s, s.c, new LogPosition(pending.term(), 1_000_000_000, pending.hash())));
             s.never(200 * MILLI, "two replicas and a lie commit", () -> x.reply() != null);
         });
     }
@@ -185,9 +185,9 @@ class HostilePeerTest {
     @Test
     void aWrongLastPosition() {
         Stage.play(s -> {
-            Position end = s.last(s.e);
+            LogPosition end = s.last(s.e);
             Ballot ballot = new Ballot(0, end.term() + 1, true, s.e.node, 1,
-                    new Position(end.term(), end.index() + 1, end.hash()), new Electorate(0, 0));
+                    new LogPosition(end.term(), end.index() + 1, end.hash()), new Electorate(0, 0));
             s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b,
                     new Message.VoteRequest(0, ballot, null, null, null, 0));
             s.assertRejected(Rejection.UNPROVEN_POSITION, s.e.signer(), s.b, new Message.VoteRequest(0, ballot,
@@ -198,7 +198,7 @@ class HostilePeerTest {
     @Test
     void anUnderstatedAnswerDoesNotMakeAStaleReadFresh() {
         Stage.play(s -> {
-            Position stale = s.last(s.e);
+            LogPosition stale = s.last(s.e);
             Stage.Dam probes = s.dam((from, to, message) -> message instanceof Message.ForShard
                     && ids(s.d, s.e).contains(to) != ids(s.d, s.e).contains(from.node()));
             s.commit(s.a);
@@ -208,7 +208,7 @@ class HostilePeerTest {
                     .filter(Message.Probe.class::isInstance).mapToLong(probe -> ((Message.Probe) probe).id()).max()
                     .orElseThrow();
             s.deliver(s.c, s.e,
-                    new Message.Ack(0, stale.term(), new Position(stale.term(), stale.index(), s.last(s.c).hash()),
+                    new Message.Ack(0, stale.term(), new LogPosition(stale.term(), stale.index(), s.last(s.c).hash()),
                             s.replica(s.c).incarnation(), -1, false, id));
             assertRefused(s.await(read), ErrorCode.UNAVAILABLE);
         });
@@ -222,7 +222,7 @@ class HostilePeerTest {
                 s.world.dice.nextBytes(noise);
                 s.assertRejected(Rejection.MALFORMED, s.a.signer(), s.b, noise);
             }
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             for (int round = 0; round < 3; round++) {
                 List.copyOf(s.network.recordings()).forEach(s.network::replay);
                 s.run(SECOND);
@@ -235,7 +235,7 @@ class HostilePeerTest {
     @Test
     void aMembersKeyGivesNoTermCommitOrConfigurationOnItsWordAlone() {
         Stage.play(6, 1, s -> {
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             Configuration configuration = s.replica(s.a).log().configuration();
             Signer liar = s.e.signer();
             s.assertRejected(Rejection.NOT_LEADER, liar, s.b, append(next(s, liar)));
@@ -312,7 +312,7 @@ class HostilePeerTest {
             SealedBatch second = next(s, s.a.signer());
             s.commit(s.a);
             s.settle();
-            Position end = s.last(s.b);
+            LogPosition end = s.last(s.b);
             assertEquals(Rejection.EQUIVOCATION, new Injector(s.world, s.b.boot())
                     .inject(Stage.peer(s.a.signer()), s.forger.frame(append(second)), () -> "a second entry")
                     .rejection());

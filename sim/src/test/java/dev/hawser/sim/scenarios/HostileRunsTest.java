@@ -8,7 +8,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Every entry of a copied run meets the checks that an append's do, though only the last has a seal. */
 class HostileRunsTest {
     /** The next entries of B's log, with this one in the middle. */
-    private static Run around(Stage s, Signer sealer, Position end, EventBatch middle) {
+    private static Run around(Stage s, Signer sealer, LogPosition end, EventBatch middle) {
         EventBatch good = s.forger.eventBatch(TENANT, STREAM);
         return s.forger.run(sealer, 0, end.term(), end, List.of(good, middle, good));
     }
@@ -64,7 +64,7 @@ class HostileRunsTest {
             s.operator.createTenant("neighbour", 1, _ -> {});
             s.settle();
             Signer leader = s.a.signer();
-            Position end = s.last(s.b);
+            LogPosition end = s.last(s.b);
             EventBatch ours = s.forger.eventBatch(TENANT, STREAM);
             assertRejected(s, Rejection.WRONG_SHARD, around(s, leader, end, s.forger.eventBatch("neighbour", STREAM)));
             EventBatch theirs = s.forger.eventBatch("neighbour", STREAM);
@@ -72,14 +72,14 @@ class HostileRunsTest {
             assertRejected(s, Rejection.MALFORMED,
                     around(s, leader, end, new EventBatch(WireReader.MAX_NUMBER - 1, 0, ours.unsequenced())));
             assertRejected(s, Rejection.BROKEN_CHAIN,
-                    around(s, leader, new Position(end.term(), end.index(), Hash.ZERO), ours));
+                    around(s, leader, new LogPosition(end.term(), end.index(), Hash.ZERO), ours));
         });
     }
 
     @Test
     void aWrongTerm() {
         Stage.play(s -> {
-            Position end = s.last(s.e);
+            LogPosition end = s.last(s.e);
             EventBatch ours = s.forger.eventBatch(TENANT, STREAM);
             Run unopened = s.forger.run(s.a.signer(), 0, end.term() + 1, end, List.of(ours, ours));
             assertRejected(s, Rejection.UNPROVEN_TERM, unopened);

@@ -12,7 +12,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Token;
 import java.util.List;
 import java.util.function.Function;
@@ -24,7 +24,7 @@ class HostileTenantTest {
     void aTenantGetsNothingFromGuessedNamesOrEditedSwappedAndInventedTokens() {
         Stage.play(s -> {
             String victims = s.commit().token();
-            Position victimsEntry = s.last(s.a);
+            LogPosition victimsEntry = s.last(s.a);
             s.operator.createTenant("mallory", 1, key -> s.key = key);
             s.settle();
             Function<String, Reply> readTenant = name -> s.ask(s.b,
@@ -49,12 +49,12 @@ class HostileTenantTest {
             }
             // Even with its own secret id, which no tenant is told.
             Id128 id = s.world.history.directory().tenant("mallory").id();
-            Position mine = s.last(s.a);
-            for (Position invented : List.of(victimsEntry, new Position(mine.term(), mine.index(), Hash.ZERO))) {
+            LogPosition mine = s.last(s.a);
+            for (LogPosition invented : List.of(victimsEntry, new LogPosition(mine.term(), mine.index(), Hash.ZERO))) {
                 assertRefused(readWith.apply(new Token(0, invented).encode(s.world.cluster(), id)),
                         ErrorCode.BAD_TOKEN);
             }
-            Token far = new Token(0, new Position(mine.term(), 1_000_000_000, mine.hash()));
+            Token far = new Token(0, new LogPosition(mine.term(), 1_000_000_000, mine.hash()));
             assertRefused(readWith.apply(far.encode(s.world.cluster(), id)), ErrorCode.BEHIND);
         });
     }

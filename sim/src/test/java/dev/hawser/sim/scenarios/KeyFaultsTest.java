@@ -21,7 +21,7 @@ import dev.hawser.peer.gate.Rejections;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Ballot;
@@ -144,7 +144,7 @@ class KeyFaultsTest {
             s.moveAndWait(s.a, s.b, s.c, f, s.e);
             s.settle();
 
-            Position end = s.last(s.e);
+            LogPosition end = s.last(s.e);
             SealedBatch forged = s.forger.batch(first, 0, end.term(), end,
                     s.forger.eventBatch(Stage.TENANT, Stage.STREAM));
             s.assume(s.anyLeads(s.a));
@@ -209,7 +209,7 @@ class KeyFaultsTest {
             Reply.Appended x = s.commit(s.a);
 
             // E has not heard of the retirement, and takes the entry.
-            Position end = s.last(s.e);
+            LogPosition end = s.last(s.e);
             SealedBatch forged = s.forger.batch(stolen, 0, end.term(), end,
                     s.forger.eventBatch(Stage.TENANT, Stage.STREAM));
             s.world.history.tolerate(forged.first());
@@ -240,7 +240,7 @@ class KeyFaultsTest {
             s.until("F has an empty replica", () -> s.replica(f) != null);
 
             Configuration configuration = Configuration.founding(ids(s.a, s.b, s.c, s.d, s.e));
-            Position origin = Position.origin(s.world.cluster(), 0);
+            LogPosition origin = LogPosition.origin(s.world.cluster(), 0);
             ElectionCertificate proof = s.forger.proof(
                     new Ballot(0, 99, false, s.a.node, 0, origin, configuration.electorate()), configuration,
                     stolen);

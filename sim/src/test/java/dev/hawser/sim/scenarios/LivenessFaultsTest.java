@@ -248,7 +248,7 @@ class LivenessFaultsTest {
             Reply.Appended x = s.commit();
             s.nodes.forEach(Machine::cutPower);
             s.allBut(s.e).forEach(Machine::start);
-            s.never(10 * SECOND, "unsure members elect", () -> s.anyLeads(s.a, s.b, s.c, s.d));
+            s.never(10 * SECOND, "unverified members elect", () -> s.anyLeads(s.a, s.b, s.c, s.d));
             String advice = assertRefused(s.ask(s.a, s.newAppend()), ErrorCode.UNAVAILABLE).message();
             assertTrue(advice.contains("node " + s.e.node) && advice.contains("hawser node vouch"), advice);
 
@@ -265,7 +265,7 @@ class LivenessFaultsTest {
             s.c.boot().pause(true);
             Machine twin = s.world.addTwin(s.c);
             twin.start();
-            s.until("the twin is sure",
+            s.until("the twin is recovered",
                     () -> s.replica(twin).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
             s.world.scrap(twin);
             s.dam((from, _, message) -> from.machine.equals(s.c) && message instanceof Message.Ack ack

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -51,7 +51,7 @@ class LongTailsTest {
                 && bound.shard() == 0);
         for (int sent = 0; sent < entries; sent += AT_ONCE) {
             List<SealedBatch> batches = new ArrayList<>();
-            for (Position end = s.last(s.b); batches.size() < AT_ONCE; end = batches.getLast().last().position()) {
+            for (LogPosition end = s.last(s.b); batches.size() < AT_ONCE; end = batches.getLast().last().position()) {
                 batches.add(s.forger.batch(s.a.signer(), 0, end.term(), end,
                         s.forger.eventBatch(Stage.TENANT, Stage.STREAM)));
                 s.world.history.tolerate(batches.getLast().first());

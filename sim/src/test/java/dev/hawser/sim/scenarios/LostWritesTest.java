@@ -11,7 +11,7 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
@@ -90,7 +90,7 @@ class LostWritesTest {
     @Test
     void anEarlierTermsEntryDoesNotCommitByCountingItsCopies() {
         Stage.play(s -> {
-            Position before = s.last(s.a);
+            LogPosition before = s.last(s.a);
             Stage.Dam firstTime = s.dam(Message.Append.class, s.c, s.d, s.e);
             // Too much for one catch-up message, so the first carries nothing of the new term.
             for (int bytes : List.of(400_000, 900_000)) {

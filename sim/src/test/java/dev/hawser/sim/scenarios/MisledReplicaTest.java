@@ -18,7 +18,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Configuration;
@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisledReplicaTest {
     /** The first key seals, and all of them ack. */
     private static void forgeAtE(Stage s, int entries, List<Signer> keys) {
-        Position last = s.last(s.e);
+        LogPosition last = s.last(s.e);
         for (int i = 0; i < entries; i++) {
             SealedBatch forged = s.forger.batch(keys.getFirst(), 0, last.term(), last,
                     s.forger.eventBatch(Stage.TENANT, i == 0 ? Stage.STREAM : "forged-" + i));
@@ -51,7 +51,7 @@ class MisledReplicaTest {
     }
 
     /** Each key acks as the incarnation that the victim's log seats. */
-    private static void ack(Stage s, Machine victim, Position last, List<Signer> keys) {
+    private static void ack(Stage s, Machine victim, LogPosition last, List<Signer> keys) {
         for (Signer key : keys) {
             long seat = s.replica(victim).log().configuration().member(key.keyCertificate().node()).incarnationId();
             s.network.deliver(Stage.peer(key), victim.boot(), s.forger.frame(new Message.Ack(0, last.term(), last,
@@ -141,7 +141,7 @@ class MisledReplicaTest {
             s.commit();
             s.settle();
             long oldTerm = s.replica(s.a).term();
-            Position oldEnd = s.last(s.a);
+            LogPosition oldEnd = s.last(s.a);
             // The directory's leader would tell itself of the hand-over.
             List<Machine> spare = s.nodes.stream().skip(5)
                     .filter(node -> node.boot().engine().replica(Shards.DIRECTORY) == null
@@ -249,7 +249,7 @@ class MisledReplicaTest {
                     .allMatch(key -> s.world.history.directory().isRetired(key.node(), key.keyRank())));
             s.assume(s.replica(s.a).takesProposals());
             Request.Append append = s.newAppend();
-            Position before = s.last(s.a);
+            LogPosition before = s.last(s.a);
             Call first = s.send(s.a, append);
             s.until("A holds it", () -> !s.last(s.a).equals(before));
             s.world.history.tolerate(s.world.history.fact(s.last(s.a).hash()).entry, s.a,

@@ -19,7 +19,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
@@ -36,9 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node's copy of the directory is worth when it starts from the genesis, or rests on one peer's word. */
 class PinnedDirectoryTest {
-    private static Message.Deltas falseHistory(Stage s, Position after, int length, List<Signer> majority) {
+    private static Message.Deltas falseHistory(Stage s, LogPosition after, int length, List<Signer> majority) {
         List<Delta> deltas = new ArrayList<>();
-        Position last = after;
+        LogPosition last = after;
         while (deltas.size() < length) {
             Entry entry = new Entry(s.world.cluster(), DIRECTORY, Math.max(1, last.term()), last.index() + 1,
                     last.hash(),
@@ -57,7 +57,7 @@ class PinnedDirectoryTest {
     @ValueSource(ints = {2, 60})
     void aPeerWithAPastMajoritysKeysCannotGiveAnEmptiedNodeAFalseHistory(int length) {
         Stage.play(s -> {
-            Message lie = falseHistory(s, Position.origin(s.world.cluster(), DIRECTORY), length,
+            Message lie = falseHistory(s, LogPosition.origin(s.world.cluster(), DIRECTORY), length,
                     List.of(s.a.signer(), s.b.signer(), s.c.signer()));
             s.rotate(s.a, s.b, s.c);
             s.settle();

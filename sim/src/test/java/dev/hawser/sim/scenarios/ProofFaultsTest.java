@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
@@ -26,7 +26,7 @@ class ProofFaultsTest {
 
     /** The index that a member would sign as an export's end, or -1 if it refuses. */
     private static long end(Stage s, Machine at) {
-        CompletableFuture<Position> fresh = at.boot().engine().freshCommit(0);
+        CompletableFuture<LogPosition> fresh = at.boot().engine().freshCommit(0);
         s.until("the member answers", fresh::isDone);
         return fresh.isCompletedExceptionally() ? -1 : fresh.join().index();
     }

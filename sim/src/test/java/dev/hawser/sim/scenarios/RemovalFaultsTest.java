@@ -13,7 +13,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -32,7 +32,7 @@ class RemovalFaultsTest {
             s.assertRejected(Rejection.NOT_MEMBER, s.nodes.get(5).signer(), s.b, resign);
             s.assertRejected(Rejection.NOT_MEMBER, s.nodes.get(5).signer(), s.b, fetch);
 
-            Position end = s.last(s.a);
+            LogPosition end = s.last(s.a);
             s.operator.order(Change.RemoveNode.byForce(s.a.node));
             s.until("B knows", () -> s.b.boot().engine().directory().keyFloor(s.a.node) == KeyRank.NONE_VALID);
             SealedBatch batch = s.forger.batch(s.a.signer(), 0, end.term(), end,

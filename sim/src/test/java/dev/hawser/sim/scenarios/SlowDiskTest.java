@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Shape;
 import java.util.stream.IntStream;
@@ -23,7 +23,7 @@ class SlowDiskTest {
     void aNodeThatLeadsKeepsReadingFramesAndFetchesLaterWhatItDeclined() {
         Stage.play(Shape.plain(5, 5, SHARDS), s -> {
             swampB(s);
-            Position held = s.last(s.b);
+            LogPosition held = s.last(s.b);
             appendTwoMegabytes(s);
             assertFalse(s.b.boot().engine().backlogged());
             assertEquals(held, s.last(s.b));

@@ -18,7 +18,7 @@ import dev.hawser.peer.gate.Peer;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Signer;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.Simulation;
 import dev.hawser.sim.faults.Operator;
 import dev.hawser.sim.faults.Recovery;
@@ -215,7 +215,7 @@ final class Stage {
         return machine.boot() == null ? null : machine.boot().engine().replica(0);
     }
 
-    Position last(Machine machine) {
+    LogPosition last(Machine machine) {
         return replica(machine).log().last();
     }
 

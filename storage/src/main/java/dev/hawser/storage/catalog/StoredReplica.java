@@ -4,7 +4,7 @@ import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.HardState;
 import dev.hawser.storage.Store;
@@ -56,7 +56,7 @@ public final class StoredReplica {
      * @param lostData whether the log was found damaged after that promise was saved
      * @param start where its log begins
      */
-    public record Image(int shard, int incarnation, Position committed, long committedAt, long controlAt,
+    public record Image(int shard, int incarnation, LogPosition committed, long committedAt, long controlAt,
             long hardStateAt,
             boolean lostData, List<Pending> tail, Start start) {
         void write(WireWriter out) {
@@ -66,7 +66,7 @@ public final class StoredReplica {
         }
 
         static Image read(WireReader in) {
-            return new Image(Shards.read(in), in.smallNumber(), Position.read(in), in.number(), in.number(),
+            return new Image(Shards.read(in), in.smallNumber(), LogPosition.read(in), in.number(), in.number(),
                     in.number(), in.bool(), in.list(Integer.MAX_VALUE, Pending::read),
                     new Start(in.number(), in.number(), in.number()));
         }
@@ -93,7 +93,7 @@ public final class StoredReplica {
     public long loggedCommit;
     public long commitAtLastTick;
     /** As a start would report it, so that it can be written again if its record is damaged. */
-    public HardState hardState = HardState.BLANK;
+    public HardState hardState = HardState.LOST;
 
     StoredReplica(Image image, RunMemory memory) {
         tail = new BatchQueue(memory);
@@ -110,7 +110,7 @@ public final class StoredReplica {
 
     static StoredReplica empty(Hash cluster, int shard, int incarnation, RunMemory memory) {
         return new StoredReplica(
-                new Image(shard, incarnation, Position.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
+                new Image(shard, incarnation, LogPosition.origin(cluster, shard), NOWHERE, NOWHERE, NOWHERE,
                         false, List.of(), Start.ORIGIN),
                 memory);
     }
@@ -120,8 +120,8 @@ public final class StoredReplica {
                 start);
     }
 
-    public synchronized Position committed() {
-        return new Position(committedTerm, committedIndex, committedHash());
+    public synchronized LogPosition committed() {
+        return new LogPosition(committedTerm, committedIndex, committedHash());
     }
 
     private Hash committedHash() {
@@ -133,7 +133,7 @@ public final class StoredReplica {
         return committedIndex;
     }
 
-    private void setCommitted(Position position) {
+    private void setCommitted(LogPosition position) {
         committedIndex = position.index();
         committedTerm = position.term();
         committedHashA = position.hash().a();
@@ -177,11 +177,11 @@ public final class StoredReplica {
     }
 
     /** For a replay that knows of a base, and has yet to come to its record. */
-    public void startAt(Position trimmed) {
+    public void startAt(LogPosition trimmed) {
         startAt(trimmed, new Start(trimmed.index(), NOWHERE, NOWHERE));
     }
 
-    private synchronized void startAt(Position position, Start next) {
+    private synchronized void startAt(LogPosition position, Start next) {
         forgetTail();
         start = next;
         setCommitted(position);
@@ -210,7 +210,7 @@ public final class StoredReplica {
 
     /** The commit, or the end of an uncommitted run, if one of them is at this index. */
     @Nullable
-    public Position runEnd(long index) {
+    public LogPosition runEnd(long index) {
         if (index == committedIndex) {
             return committed();
         }
@@ -226,7 +226,7 @@ public final class StoredReplica {
         if (index - 1 == committedIndex) {
             return term >= committedTerm && previous.equals(committedHash());
         }
-        Position before = runEnd(index - 1);
+        LogPosition before = runEnd(index - 1);
         return before != null && term >= before.term() && previous.equals(before.hash());
     }
 

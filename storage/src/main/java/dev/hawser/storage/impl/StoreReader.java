@@ -2,7 +2,7 @@ package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EntryView;
 import dev.hawser.protocol.log.Run;
@@ -143,7 +143,7 @@ final class StoreReader {
     }
 
     /** Null unless what is decoded is the entry that the index names. */
-    private static <T> @Nullable T checked(Location location, Function<T, Position> positionOf, Supplier<T> decode) {
+    private static <T> @Nullable T checked(Location location, Function<T, LogPosition> positionOf, Supplier<T> decode) {
         try {
             T entry = decode.get();
             return positionOf.apply(entry).equals(location.position()) ? entry : null;

@@ -1,7 +1,7 @@
 package dev.hawser.storage.index;
 
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -104,7 +104,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
     }
 
     private static void describe(Block block, int entry, long address, int offset, int length, long[] words, int at) {
-        new Location(new Position(block.term(entry), block.index(entry), block.hash(entry)),
+        new Location(new LogPosition(block.term(entry), block.index(entry), block.hash(entry)),
                 block.tenantId(entry).high(), address, offset, length).write(words, at);
         Id128 stream = block.streamKey(entry);
         words[at + STREAM_AT] = stream.high();
@@ -136,7 +136,7 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
     }
 
     /** Of a spilled run, only the last. */
-    public List<Position> positions() {
+    public List<LogPosition> positions() {
         return IntStream.range(isSpilled() ? entries - 1 : 0, entries)
                 .mapToObj(entry -> location(firstIndex + entry).position()).toList();
     }

@@ -1,7 +1,7 @@
 package dev.hawser.storage.index;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 
 /**
  * Where an entry is stored, and what it must be.
@@ -10,12 +10,12 @@ import dev.hawser.protocol.ids.Position;
  * @param offset of the entry in that record
  * @param length up to the next entry, or to the end of the record as it is stored
  */
-public record Location(Position position, long owner, long address, int offset, int length) {
+public record Location(LogPosition position, long owner, long address, int offset, int length) {
     static final int WORDS = 8;
 
     static Location read(long[] words, int at, long index) {
         Hash hash = new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
-        return new Location(new Position(words[at + 4], index, hash), words[at + 5], words[at + 6],
+        return new Location(new LogPosition(words[at + 4], index, hash), words[at + 5], words[at + 6],
                 (int) (words[at + 7] >>> 32), (int) words[at + 7]);
     }
 

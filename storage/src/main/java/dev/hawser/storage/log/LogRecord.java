@@ -26,7 +26,7 @@ public record LogRecord(long address, Kind kind, int shard, int incarnation, lon
         RUN, PROMISE,
         /** A shard's commit, and that entry's hash. */
         COMMIT, DROP, NOTE,
-        /** The holes found at a start. Every promise before it is blank. */
+        /** The holes found at a start. Every hard state before it has lost data. */
         LOSS,
         /** A block's leaves and its seal on their root. */
         BLOCK_SEAL,

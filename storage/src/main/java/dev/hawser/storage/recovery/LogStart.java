@@ -1,7 +1,7 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.log.LogRecord;
@@ -13,11 +13,11 @@ import dev.hawser.wire.WireReader;
  *
  * @param address of the record that followed the trimmed entries when the base was written
  */
-record LogStart(Position trimmed, long address) {
+record LogStart(LogPosition trimmed, long address) {
     /** A base's record ends with that address, or with 0 if no entry followed. */
     static LogStart of(Hash cluster, LogRecord base) {
         WireReader in = new WireReader(base.body());
-        Position trimmed = StoredBase.read(cluster, in).trimmed();
+        LogPosition trimmed = StoredBase.read(cluster, in).trimmed();
         long address = in.number();
         return new LogStart(trimmed, address == StoredReplica.NOWHERE ? base.address() : address);
     }

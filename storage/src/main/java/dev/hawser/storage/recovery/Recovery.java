@@ -1,7 +1,7 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.log.SealedBatch;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Brings a folder back to a state: from the snapshot and the log after it if they hold, or else from the whole log.
  *
  * @param end where the log goes on
- * @param holes damage that the log does not record yet; if there is any, every promise here is blank
+ * @param holes damage that the log does not record yet; if there is any, every hard state here has lost data
  * @param damage all that this start has met
  * @param needsManifest whether the next start would otherwise repeat costly work
  */
@@ -169,7 +169,7 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         }
 
         private SavedReplica saved(StoredReplica.Image replica, @Nullable Base base) {
-            List<List<Position>> tail = new ArrayList<>();
+            List<List<LogPosition>> tail = new ArrayList<>();
             List<Entry> controls = new ArrayList<>();
             if (isKept(replica, replica.controlAt())) {
                 controls.add(runAt(replica, replica.controlAt()).first());
@@ -186,12 +186,13 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
                 }
             }
             HardState hardState = replica.hardStateAt() == StoredReplica.NOWHERE
-                    ? HardState.BLANK
+                    ? HardState.LOST
                     : hardStateIn(recordAt(replica, replica.hardStateAt()));
             SignedHead tip = isKept(replica, lastBatchAt)
                     ? runAt(replica, lastBatchAt).signedHead()
                     : base == null ? null : base.tip();
-            return new SavedReplica(hardState.withBlank(hardState.blank() || replica.lostData()), replica.committed(),
+            return new SavedReplica(hardState.withLostData(hardState.lostData() || replica.lostData()),
+                    replica.committed(),
                     tail,
                     controls, tip);
         }

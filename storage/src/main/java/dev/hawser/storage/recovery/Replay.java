@@ -1,7 +1,7 @@
 package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
@@ -80,7 +80,7 @@ final class Replay {
 
     private void commit(LogRecord record) {
         StoredReplica replica = replica(record);
-        Position own = replica.runEnd(record.number());
+        LogPosition own = replica.runEnd(record.number());
         if (own != null && own.hash().equals(Hash.read(new WireReader(record.body())))) {
             commit(replica, record.number());
         }

@@ -3,7 +3,7 @@ package dev.hawser.storage.write;
 import dev.hawser.protocol.Invariant;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
@@ -214,7 +214,7 @@ public final class RecordWriter {
 
     /**
      * Begins a segment with every hard state, commit, base and drop, so that none before it is needed. A hard state is written
-     * as blank if a loss has made it so, and so no earlier record of a loss is needed either.
+     * with any loss marked in it, and so no earlier record of a loss is needed either.
      */
     public void restate(int shardCount) {
         long from = log.beginSegment();
@@ -263,7 +263,7 @@ public final class RecordWriter {
     }
 
     private void logCommit(StoredReplica replica) {
-        Position committed = replica.committed();
+        LogPosition committed = replica.committed();
         committed.hash().write(begin());
         append(LogRecord.Kind.COMMIT, replica, committed.index());
         replica.loggedCommit = committed.index();

@@ -5,7 +5,7 @@ import dev.hawser.lab.torture.history.Line;
 import dev.hawser.lab.torture.history.Recorder;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
-import dev.hawser.protocol.ids.Position;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
@@ -25,14 +25,14 @@ final class Chains {
         /** By index, from where the replica is trimmed. */
         final Map<Long, Hash> hashes = new HashMap<>();
         final Map<Integer, Long> keyFloors = new HashMap<>();
-        Position tip;
+        LogPosition tip;
 
-        Chain(Position start) {
+        Chain(LogPosition start) {
             tip = start;
             hashes.put(start.index(), start.hash());
         }
 
-        void reach(Position position) {
+        void reach(LogPosition position) {
             tip = position;
             hashes.put(position.index(), position.hash());
         }
@@ -56,7 +56,7 @@ final class Chains {
             }
             scan.forEachBatch((batch, committed) -> {
                 if (committed) {
-                    Chain chain = chain(node, batch.shard(), Position.origin(scan.cluster(), batch.shard()));
+                    Chain chain = chain(node, batch.shard(), LogPosition.origin(scan.cluster(), batch.shard()));
                     StoredBase base = scan.base(batch.shard());
                     if (base != null && batch.firstIndex() == base.base().end().index() + 1
                             && chain.tip.index() < base.base().end().index()) {
@@ -69,7 +69,7 @@ final class Chains {
         }
     }
 
-    private Chain chain(LocalNode node, int shard, Position start) {
+    private Chain chain(LocalNode node, int shard, LogPosition start) {
         return byShard.computeIfAbsent(shard, _ -> new TreeMap<>()).computeIfAbsent(node.id(), _ -> new Chain(start));
     }
 

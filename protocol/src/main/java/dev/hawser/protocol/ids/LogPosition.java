@@ -9,14 +9,14 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 
 /** A place in a shard's log. Through the chain, its hash stands for the whole log up to there. */
-public record Position(long term, long index, Hash hash) {
+public record LogPosition(long term, long index, Hash hash) {
     /** The place before a shard's first entry. It differs for each cluster and shard. */
-    public static Position origin(Hash cluster, int shard) {
-        return new Position(0, 0, Sha256.of(Shards.write(shard, cluster.write(Domain.ORIGIN.begin()))));
+    public static LogPosition origin(Hash cluster, int shard) {
+        return new LogPosition(0, 0, Sha256.of(Shards.write(shard, cluster.write(Domain.ORIGIN.begin()))));
     }
 
     /** Raft's order of logs: by last term, then by length. */
-    public boolean isAtLeast(Position other) {
+    public boolean isAtLeast(LogPosition other) {
         return term != other.term ? term > other.term : index >= other.index;
     }
 
@@ -30,7 +30,7 @@ public record Position(long term, long index, Hash hash) {
         return hash.write(out.number(term).number(index));
     }
 
-    public static Position read(WireReader in) {
-        return new Position(in.number(), in.number(), Hash.read(in));
+    public static LogPosition read(WireReader in) {
+        return new LogPosition(in.number(), in.number(), Hash.read(in));
     }
 }
