@@ -15,7 +15,13 @@ import java.util.random.RandomGenerator;
 public interface Io extends Executor {
     /** An open connection to a node that has proved its identity. */
     interface Connection {
+        /** Whom a request is sent to. */
         Identity node();
+
+        /** The oldest key under which a reply can still arrive, and so the one by which replies are judged. */
+        default Identity oldest() {
+            return node();
+        }
 
         boolean isOpen();
 

@@ -248,7 +248,7 @@ final class NodeChannel implements NodeConnection.Listener {
     }
 
     void closeIfBelow(long keyFloor) {
-        if (connection != null && connection.node().rank() < keyFloor) {
+        if (connection != null && connection.oldest().rank() < keyFloor) {
             close("shows a retired key");
         }
     }
@@ -273,7 +273,7 @@ final class NodeChannel implements NodeConnection.Listener {
             if (equals(call.active) && reply instanceof Reply.Page && Hedges.isShortTokenRead(call)) {
                 readTook(io.nanos() - call.sentAt);
             }
-            observer.replied(this, Objects.requireNonNull(connection).node(), call, reply);
+            observer.replied(this, Objects.requireNonNull(connection).oldest(), call, reply);
         }
     }
 

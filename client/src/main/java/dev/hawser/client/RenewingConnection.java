@@ -12,8 +12,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, it carries on
- * until the next is open, and is closed once its requests are answered. Only the connection's own thread uses it.
+ * A connection that outlives its sockets. When one's {@link dev.hawser.transport.KeyWear keys are worn}, or the node
+ * has a new key, it carries on until the next is open, and is closed once its requests are answered. Only the connection's own thread uses it.
  */
 final class RenewingConnection implements Io.Connection {
     private static final int REDIAL_SECONDS = 1;
@@ -39,6 +39,13 @@ final class RenewingConnection implements Io.Connection {
                 listener.replied(id, reply);
             }
             closeIfDrained();
+        }
+
+        @Override
+        public void askedToRenew() {
+            if (equals(current) && !renewing) {
+                renew();
+            }
         }
 
         void closeIfDrained() {
@@ -95,8 +102,7 @@ final class RenewingConnection implements Io.Connection {
         renewing = true;
         Socket next = new Socket();
         dialler.apply(next).whenCompleteAsync((socket, failure) -> {
-            // What the client has confirmed of this connection's node holds only for the same key.
-            if (failure == null && isOpen() && socket.isOpen() && socket.node().equals(node())) {
+            if (failure == null && isOpen() && socket.isOpen() && improves(socket.node())) {
                 next.open = socket;
                 replaceWith(next);
                 return;
@@ -106,6 +112,12 @@ final class RenewingConnection implements Io.Connection {
             }
             current.open.loop().schedule(() -> renewing = false, REDIAL_SECONDS, TimeUnit.SECONDS);
         }, current.open.loop());
+    }
+
+    /** A node that asks for a renewal and shows the same key has the client wait, as if the dial had failed. */
+    private boolean improves(Identity shown) {
+        return shown.node() == node().node()
+                && (shown.rank() > node().rank() || (shown.equals(node()) && current.open.isWorn()));
     }
 
     private void replaceWith(Socket next) {
@@ -120,6 +132,11 @@ final class RenewingConnection implements Io.Connection {
     @Override
     public Identity node() {
         return current.open.node();
+    }
+
+    @Override
+    public Identity oldest() {
+        return draining.isEmpty() ? node() : draining.get(0).open.node();
     }
 
     @Override

@@ -71,13 +71,14 @@ final class MockCluster implements AutoCloseable {
         final AtomicInteger connections = new AtomicInteger();
         final CountDownLatch thaw = new CountDownLatch(1);
         final List<Runnable> unanswered = new ArrayList<>();
+        final ClientPort port;
         final Acceptor acceptor;
         final String address;
         volatile long keyFloor;
         volatile SslContext tls;
 
         Node() throws IOException {
-            ClientPort port = new ClientPort(shown -> (request, replyTo) -> {
+            port = new ClientPort(shown -> (request, replyTo) -> {
                 seen.add(new Seen(id, request));
                 Reply reply = script.answer(id, request);
                 if (SILENCE.equals(reply)) {

@@ -5,17 +5,22 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.KeyWear;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class RenewalTest extends ClientFixture {
+    private final AtomicInteger sendsOfSlow = new AtomicInteger();
+
     @BeforeAll
     static void wearSoon() {
         System.setProperty(KeyWear.RENEW_AFTER, "100000");
@@ -43,5 +48,46 @@ class RenewalTest extends ClientFixture {
         cluster.node(1).answerLate();
         assertEquals(1, slow.join().version());
         assertEquals(appends + 1, cluster.got(Request.Append.class).size(), "none was sent again");
+    }
+
+    @Test
+    void aNodeWithANewKeyIsDialledAgainAndNothingIsSentTwice() throws Exception {
+        CompletableFuture<Reply.Appended> slow = holdAnAppendAndMoveToANewKey();
+        cluster.node(1).answerLate();
+        assertEquals(1, slow.join().version());
+        assertEquals(1, sendsOfSlow.get());
+        await(() -> !cluster.node(1).port.moveSomeBelow(2, 1));
+    }
+
+    @Test
+    void whatTheOldConnectionOwesIsNotBelievedOnceItsKeyIsRetired() throws Exception {
+        CompletableFuture<Reply.Appended> slow = holdAnAppendAndMoveToANewKey();
+        cluster.node(1).keyFloor = 2;
+        cluster.routesVersion = 2;
+        client.atNode(2).routes();
+        cluster.node(1).answerLate();
+        assertEquals(1, slow.join().version());
+        assertEquals(2, sendsOfSlow.get());
+    }
+
+    /** Returns once the client sends under the new key, while the old connection still owes an answer. */
+    private CompletableFuture<Reply.Appended> holdAnAppendAndMoveToANewKey() throws InterruptedException {
+        AtomicLong rankShown = new AtomicLong();
+        onAppend((node, request) -> {
+            rankShown.set(Pass.parse(request.key()).rank());
+            boolean isSlow = node == 1 && ((Request.Append) request).stream().equals("slow");
+            return isSlow && sendsOfSlow.incrementAndGet() == 1 ? MockCluster.SILENCE : null;
+        });
+        CompletableFuture<Reply.Appended> slow = client.appendAsync("t", "slow", event("slow"));
+        await(() -> sendsOfSlow.get() == 1);
+        cluster.node(1).useKey(2);
+        assertTrue(cluster.node(1).port.moveSomeBelow(2, 1));
+        for (int i = 0; rankShown.get() < 2; i++) {
+            assertTrue(i < 300, "the client did not move before its connection wore out");
+            client.append("t", "s", event("e" + i));
+            Thread.sleep(10);
+        }
+        assertFalse(slow.isDone());
+        return slow;
     }
 }

@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * Ends the client connections that were opened under an earlier key of this node. Such a connection takes the passes for
  * that key, which its thief may have collected.
  *
- * <p>Clients drop theirs when they hear of the retirement, and would all shake hands again at once. So the node moves them
- * first, a few at a time, and only then has the key retired: journal/rotation-under-load.md.
+ * <p>Clients drop theirs when they hear of the retirement, and would all shake hands again at once. So the node asks them to
+ * move first, a few at a time, and only then has the key retired: journal/rotation-under-load.md.
  */
 final class OldKeySessions implements AutoCloseable {
     /** An operator's connection is left alone for one period, so that the command which rotates can finish. */
@@ -19,8 +19,6 @@ final class OldKeySessions implements AutoCloseable {
     private static final int IDLE_TICK_MILLIS = 250;
     /** At twice this pace, the handshakes filled the slower cores of a busy cluster. */
     private static final int MOVING_TICK_MILLIS = 55;
-    /** The first ticks are slow ones: the links to peers are being replaced then, and the code for all this is cold. */
-    private static final int SLOW_TICKS = 6;
     private static final int MOST_MOVING_TICKS = 135;
 
     private final ClientPort port;
@@ -29,7 +27,6 @@ final class OldKeySessions implements AutoCloseable {
     private final EventLoop loop;
     private long rankAtSweep;
     private long sweptAt;
-    private int movingTicks;
     private volatile long movedTo;
     private volatile boolean closed;
 
@@ -60,11 +57,10 @@ final class OldKeySessions implements AutoCloseable {
             port.closeBelow(seconds > SWEEP_SECONDS ? inUse : rankAtSweep);
             rankAtSweep = inUse;
         }
-        if (areMoving() && !port.closeSomeBelow(inUse, MOST_MOVING_TICKS)) {
+        if (areMoving() && !port.moveSomeBelow(inUse, MOST_MOVING_TICKS)) {
             movedTo = inUse;
         }
-        movingTicks = areMoving() ? movingTicks + 1 : 0;
-        var _ = loop.schedule(this::tick, movingTicks > SLOW_TICKS ? MOVING_TICK_MILLIS : IDLE_TICK_MILLIS,
+        var _ = loop.schedule(this::tick, areMoving() ? MOVING_TICK_MILLIS : IDLE_TICK_MILLIS,
                 TimeUnit.MILLISECONDS);
     }
 

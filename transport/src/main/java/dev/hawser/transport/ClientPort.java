@@ -42,6 +42,10 @@ public final class ClientPort {
     /** The requests of one read are handled before any other connection's. */
     private static final int READ_BYTES = 64 << 10;
     private static final int STALL_SECONDS = 30;
+    /** Enough for a handshake with a busy node, and for the answers that the old connection still owes. */
+    private static final long RENEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Reply RENEW = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "this node has a new key; connect again");
     /** The client tries the other nodes, which in the middle of an upgrade may know the request. */
     private static final Reply UNKNOWN_REQUEST = Reply.Failure.of(ErrorCode.UNAVAILABLE,
             "the request is newer than this node's release of Hawser, so nothing was done; upgrade the nodes");
@@ -117,14 +121,24 @@ public final class ClientPort {
     }
 
     /**
-     * Closes a few of those connections, so that about {@code calls} calls close all, and returns whether there were any. It
-     * spares those that have given orders, which a client cannot repeat.
+     * Asks a few of those connections' clients to connect again, so that about {@code calls} calls ask all. It closes those
+     * that were asked and have stayed, and returns whether any was open. It spares those that have given orders, which a
+     * client cannot repeat.
      */
-    public boolean closeSomeBelow(long rank, int calls) {
-        List<Session> some = sessions.stream().filter(session -> session.shownRank < rank && !session.gaveOrders)
-                .limit(sessions.size() / calls + 1).toList();
-        some.forEach(Session::close);
-        return !some.isEmpty();
+    public synchronized boolean moveSomeBelow(long rank, int calls) {
+        List<Session> old = sessions.stream().filter(session -> session.shownRank < rank && !session.gaveOrders)
+                .toList();
+        long now = System.nanoTime();
+        int toAsk = sessions.size() / calls + 1;
+        for (Session session : old) {
+            if (session.leaveBy == null && toAsk-- > 0) {
+                session.leaveBy = now + RENEW_NANOS;
+                session.askToRenew();
+            } else if (session.leaveBy != null && now - session.leaveBy >= 0) {
+                session.close();
+            }
+        }
+        return !old.isEmpty();
     }
 
     /**
@@ -162,6 +176,8 @@ public final class ClientPort {
         private boolean tunnelAsked;
         private boolean tunnelHasRoom = true;
         private volatile boolean gaveOrders;
+        /** Set once the client has been asked to connect again, under the port's lock. */
+        private @Nullable Long leaveBy;
 
         Session(Sockets.Secured secured) {
             super(secured.channel());
@@ -209,6 +225,15 @@ public final class ClientPort {
                 }
             }
             account();
+        }
+
+        /** A tunnel's bytes are not this node's to add to. */
+        void askToRenew() {
+            loop().execute(() -> {
+                if (!tunnelAsked) {
+                    refuseUnread(Envelopes.RENEW_ID, RENEW);
+                }
+            });
         }
 
         private void refuseUnread(long id, Reply refusal) {

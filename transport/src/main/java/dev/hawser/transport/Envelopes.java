@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * end pass over what a later release has added. The caller reads the id.
  */
 public final class Envelopes {
+    /**
+     * No request has this id. A reply with it asks the client to connect again, as the node has a new key. A client that
+     * does not know that ignores it, like any reply that it is not waiting for.
+     */
+    static final long RENEW_ID = WireReader.MAX_NUMBER;
+
     private Envelopes() {}
 
     public static void writeRequest(long id, Request request, String shown, WireWriter out) {

@@ -29,6 +29,9 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     public interface Listener {
         void replied(long id, Reply reply);
 
+        /** The node has a new key, and will soon close this connection. A new one shows that key. */
+        default void askedToRenew() {}
+
         /** Called once if the connection had opened. Unanswered requests may or may not have reached the node. */
         void closed(@Nullable Throwable cause);
     }
@@ -193,7 +196,13 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
     @Override
     protected void received(ByteBuffer frame) {
         for (WireReader in = new WireReader(frame); in.hasMore();) {
-            listener.replied(in.number(), Envelopes.readReply(in));
+            long id = in.number();
+            Reply reply = Envelopes.readReply(in);
+            if (id == Envelopes.RENEW_ID) {
+                listener.askedToRenew();
+            } else {
+                listener.replied(id, reply);
+            }
         }
     }
 
