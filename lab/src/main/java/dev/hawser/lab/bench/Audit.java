@@ -16,6 +16,16 @@ final class Audit {
     /** @param unread streams that the cluster would not serve, about which the audit says nothing */
     record Outcome(long streams, long events, long unread) {}
 
+    /** A way to read everything back. */
+    interface Method {
+        Outcome run(Streams streams, Ledger ledger, Recorder recorder, Consumer<String> progress)
+                throws InterruptedException;
+    }
+
+    static Method byStream(Driver driver) {
+        return (streams, ledger, recorder, progress) -> new Audit(driver, streams, ledger, recorder).run(progress);
+    }
+
     private final Driver driver;
     private final Streams streams;
     private final Ledger ledger;
@@ -24,14 +34,14 @@ final class Audit {
     private final Queue<Integer> unread = new ConcurrentLinkedQueue<>();
     private final LongAdder events = new LongAdder();
 
-    Audit(Driver driver, Streams streams, Ledger ledger, Recorder recorder) {
+    private Audit(Driver driver, Streams streams, Ledger ledger, Recorder recorder) {
         this.driver = driver;
         this.streams = streams;
         this.ledger = ledger;
         this.recorder = recorder;
     }
 
-    Outcome run(Consumer<String> progress) throws InterruptedException {
+    private Outcome run(Consumer<String> progress) throws InterruptedException {
         int[] all = IntStream.range(0, ledger.streamCount()).filter(ledger::touched).toArray();
         int[] left = all;
         for (int round = 0; round < ROUNDS && left.length > 0; round++) {

@@ -8,6 +8,7 @@ import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.Profile;
 import dev.hawser.directory.records.Access;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -65,6 +66,9 @@ public final class BenchCommand extends HawserCommand {
 
     @Option(names = "--audit", description = "Afterwards, read every stream back and check it against what was acknowledged.")
     boolean audit;
+
+    @Option(names = "--audit-by-feed", description = "The same in log order, through the feed of all tenants. It is far quicker on trimmed events.")
+    boolean auditByFeed;
 
     @Option(names = "--timeline", description = "Also report each second.")
     boolean timeline;
@@ -144,7 +148,9 @@ public final class BenchCommand extends HawserCommand {
                 // The first reports cost handshakes and class loading.
                 watch.sample().join();
             }
-            Driver auditor = audit ? client::send : null;
+            Audit.Method auditor = auditByFeed
+                    ? FeedAudit.of(Feeds.of(client.withKey(streams.key())))
+                    : audit ? Audit.byStream(client::send) : null;
             if (via == Via.CLIENT) {
                 return runner.measure(client::send, load.readBack(), watch, auditor);
             }

@@ -42,7 +42,7 @@ final class Runner {
      * @param watch null to leave the nodes' reports alone
      * @param auditor null for no audit
      */
-    Measurement measure(Driver driver, Traffic.ReadBack readBack, @Nullable ServerWatch watch, @Nullable Driver auditor)
+    Measurement measure(Driver driver, Traffic.ReadBack readBack, @Nullable ServerWatch watch, Audit.@Nullable Method auditor)
             throws InterruptedException {
         // What setting up has left behind would otherwise be copied by the run's first collections.
         System.gc();
@@ -68,7 +68,7 @@ final class Runner {
         progress.accept("waiting for the last answers");
         awaitIdle(traffic, Long.MAX_VALUE);
         traffic.settle();
-        Audit.Outcome audit = auditor == null ? null : new Audit(auditor, streams, ledger, recorder).run(progress);
+        Audit.Outcome audit = auditor == null ? null : auditor.run(streams, ledger, recorder, progress);
         return recorder.finish(run, part.number(), stalls, pacer, server, audit);
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.lab.bench;
 
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.api.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ record Streams(Workload workload, List<String> tenants, List<ShardRange> shards,
     /** A cheap request that is no part of the load. */
     Request.Read greeting() {
         return new Request.Read(key, tenants.getFirst(), prefix + "greeting", 0, 1, false, null);
+    }
+
+    /** The stream that an event is of, or -1 if it is not of this run. */
+    int numberOf(StoredEvent event) {
+        return event.stream().startsWith(prefix) ? Integer.parseInt(event.stream().substring(prefix.length())) : -1;
     }
 
     String describe(int stream) {

@@ -43,7 +43,7 @@ class ChecksTest {
         Streams streams = new Streams(workload, new TenantSet("t", tenants).names(),
                 Collections.nCopies(tenants, new ShardRange(0, 2, 4)), "key", part.number() + "-", new Payloads(7));
         Measurement.Run run = new Measurement.Run("test", "client", 1, part.count(), 0.1, 0.02, 10_000, null);
-        return new Runner(run, part, streams, _ -> {}).measure(cluster, load.readBack(), null, cluster);
+        return new Runner(run, part, streams, _ -> {}).measure(cluster, load.readBack(), null, Audit.byStream(cluster));
     }
 
     private Report run() throws IOException, InterruptedException {
