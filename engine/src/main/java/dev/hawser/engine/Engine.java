@@ -145,6 +145,7 @@ public final class Engine {
         failureDetector.look(vitals, leaders, shards.led(), shards.timers);
         loop.budget.observe(loop.platform.machineLoad(), vitals.isQueueing(timeouts), late, loop.now());
         shards.waits.tick();
+        shards.histories.tick();
         shards.host.blocks().tick();
         boolean due = balancer.tick();
         due |= shards.timers.tick();

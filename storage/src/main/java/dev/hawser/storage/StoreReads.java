@@ -18,4 +18,9 @@ public interface StoreReads {
     /** As {@link Store#entry}, but not decoded. It is valid only until this thread next reads an entry. */
     @Nullable
     EntryView view(int shard, long index);
+
+    /** Whether reading has taken so long that a page should end with what it has. */
+    default boolean isSlow() {
+        return false;
+    }
 }

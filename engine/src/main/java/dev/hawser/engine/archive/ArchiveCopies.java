@@ -52,7 +52,7 @@ final class ArchiveCopies {
                     start(backlog);
                 }
             });
-        });
+        }, () -> reading.remove(backlog));
         if (!queued) {
             reading.remove(backlog);
         }

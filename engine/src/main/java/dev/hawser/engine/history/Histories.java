@@ -6,6 +6,7 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.Waits;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class Histories {
     public final History local;
     public final ArchiveHealth health;
     final Loop loop;
+    private final Waits deadlines;
     final PageCache indexPages;
     final PageCache volumePages;
     /** The shards whose copy of their streams' heads has failed its check. */
@@ -47,7 +50,8 @@ public final class Histories {
         health = new ArchiveHealth(loop);
         indexPages = new PageCache(loop.settings.tailBytes() / 4);
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
-        local = new History(this, false);
+        local = new History(this, null);
+        deadlines = new Waits(loop);
     }
 
     /** Throws {@link StoreException} if this node knows of no archive, as while its directory is behind. */
@@ -59,9 +63,27 @@ public final class Histories {
         return new ShardObjects(store, loop.cluster(), shard);
     }
 
-    /** Runs a reader that may wait for the archive, in the payer's turn. Returns false if too many wait. */
-    public boolean fetch(Payer payer, Consumer<History> reader) {
-        return loop.platform.offloadArchive(payer, () -> reader.accept(new History(this, true)));
+    public void tick() {
+        deadlines.tick();
+    }
+
+    /**
+     * Runs a reader that may wait for the archive, in the payer's turn. Returns false if too many wait.
+     *
+     * @param overdue runs on the loop if the archive takes too long. The reader then never starts, or gets a
+     *     {@link StoreException} from the call that it is in.
+     */
+    public boolean fetch(Payer payer, Consumer<History> reader, Runnable overdue) {
+        ArchiveWait wait = new ArchiveWait(() -> {
+            health.failed(ArchiveWait.late());
+            overdue.run();
+        });
+        boolean queued = loop.platform.offloadArchive(payer,
+                () -> wait.run(() -> reader.accept(new History(this, wait))));
+        if (queued) {
+            loop.post(() -> deadlines.until(loop.now() + loop.timeouts.archiveRead(), () -> {}, wait::expire));
+        }
+        return queued;
     }
 
     /**
@@ -73,7 +95,8 @@ public final class Histories {
             return CompletableFuture.completedFuture(reader.apply(local));
         } catch (NeedsArchiveException older) {
             CompletableFuture<T> result = new CompletableFuture<>();
-            if (!fetch(payer, history -> complete(result, () -> reader.apply(history)))) {
+            if (!fetch(payer, history -> complete(result, () -> reader.apply(history)),
+                    () -> result.completeExceptionally(ArchiveWait.late()))) {
                 result.completeExceptionally(new StoreException(StoreException.Kind.UNAVAILABLE, TOO_MANY.message()));
             }
             return result;
@@ -110,6 +133,12 @@ public final class Histories {
 
     /** Fetches a trimmed entry's position for the replica, which cannot wait. Then it runs the task, whatever happened. */
     public void resolve(int shard, long index, Runnable then) {
+        AtomicBoolean over = new AtomicBoolean();
+        Runnable end = () -> {
+            if (!over.getAndSet(true)) {
+                then.run();
+            }
+        };
         boolean queued = fetch(Payer.OPERATORS, history -> {
             try {
                 StoredBase stored = loop.store.trims().base(shard);
@@ -122,10 +151,10 @@ public final class Histories {
             } catch (DamagedException e) {
                 // The store has failed, and says so itself.
             }
-            loop.post(then);
-        });
+            loop.post(end);
+        }, end);
         if (!queued) {
-            then.run();
+            end.run();
         }
     }
 

@@ -43,14 +43,22 @@ public final class History implements StoreReads {
     private final Histories shared;
     private final Store store;
     private final Trims trims;
-    private final boolean mayFetch;
+    /** Null if it may not fetch. */
+    private final @Nullable ArchiveWait wait;
+    private final long began;
     private @Nullable ArchivedLog lastRead;
 
-    History(Histories shared, boolean mayFetch) {
+    History(Histories shared, @Nullable ArchiveWait wait) {
         this.shared = shared;
-        this.mayFetch = mayFetch;
+        this.wait = wait;
+        began = shared.loop.platform.nanos();
         store = shared.loop.store;
         trims = store.trims();
+    }
+
+    @Override
+    public boolean isSlow() {
+        return wait != null && shared.loop.platform.nanos() - began > shared.loop.timeouts.archivePage();
     }
 
     @Override
@@ -205,7 +213,7 @@ public final class History implements StoreReads {
         StoredBase stored = trims.base(shard);
         if (stored == null || index < 1 || index > stored.trimmed().index()) {
             return null;
-        } else if (!mayFetch) {
+        } else if (wait == null) {
             throw new NeedsArchiveException();
         }
         return log(stored);
@@ -220,7 +228,7 @@ public final class History implements StoreReads {
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
                     new PageReader(shard, source, shared.indexPages),
                     new PageReader(shard, source, shared.volumePages));
-            if (mayFetch) {
+            if (wait != null) {
                 lastRead = log;
             }
         }
@@ -228,6 +236,9 @@ public final class History implements StoreReads {
     }
 
     private Source source(int shard) {
-        return mayFetch ? (object, offset, length) -> shared.objects(shard).read(object, offset, length) : NOTHING;
+        ArchiveWait own = wait;
+        return own == null
+                ? NOTHING
+                : (object, offset, length) -> own.call(() -> shared.objects(shard).read(object, offset, length));
     }
 }

@@ -32,6 +32,16 @@ public record Timeouts(long failure) {
         return failure * 5;
     }
 
+    /** Before a request that waits for the archive is refused. It leaves a client the time to ask another replica. */
+    public long archiveRead() {
+        return failure * 8;
+    }
+
+    /** After this long, a page of archived events ends with what it has. */
+    public long archivePage() {
+        return failure;
+    }
+
     /** How long a replica has to reach the entry that a read's token names. */
     public long tokenWait() {
         return failure * 2;

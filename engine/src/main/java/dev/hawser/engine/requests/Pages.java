@@ -59,7 +59,8 @@ public final class Pages {
     /** The same on the archive's threads, where {@link #serve} begins again whatever turns out to need them. */
     static void serveFromArchive(HostedShard shard, ShardSet set, Pending pending,
             Function<History, @Nullable Reply> build) {
-        if (!set.histories.fetch(pending.payer(), history -> serve(shard, set, pending, build, history))) {
+        if (!set.histories.fetch(pending.payer(), history -> serve(shard, set, pending, build, history),
+                () -> pending.answer(Histories.ARCHIVE_FAILED))) {
             pending.answer(Histories.TOO_MANY);
         }
     }
@@ -159,6 +160,8 @@ public final class Pages {
             }
             if (!pending.mayKeep(memory)) {
                 return pending.outOfMemory();
+            } else if (store.isSlow()) {
+                break;
             }
         }
         String next = token != null && head.index() <= seen.index()
@@ -212,7 +215,7 @@ public final class Pages {
             if (tenant == null ? owner == 0 : owner != tenant.id().high()) {
                 continue;
             }
-            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES) {
+            if (events.size() >= feed.limit() || bytes >= Limits.PAGE_BYTES || (through > after && store.isSlow())) {
                 break;
             }
             // A reader can stop after one of its entries, and another page can end just before one.

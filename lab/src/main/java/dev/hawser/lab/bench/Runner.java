@@ -42,7 +42,8 @@ final class Runner {
      * @param watch null to leave the nodes' reports alone
      * @param auditor null for no audit
      */
-    Measurement measure(Driver driver, Traffic.ReadBack readBack, @Nullable ServerWatch watch, Audit.@Nullable Method auditor)
+    Measurement measure(Driver driver, Traffic.ReadBack readBack, @Nullable ServerWatch watch,
+            Audit.@Nullable Method auditor)
             throws InterruptedException {
         // What setting up has left behind would otherwise be copied by the run's first collections.
         System.gc();

@@ -1,0 +1,41 @@
+package dev.hawser.engine.history;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hawser.archive.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Either the reader goes on or the loop gives it up, and never both. */
+class ArchiveWaitTest {
+    private final List<String> seen = new ArrayList<>();
+    private final ArchiveWait wait = new ArchiveWait(() -> seen.add("given up"));
+
+    @Test
+    void aReaderThatIsGivenUpInTheQueueNeverStarts() {
+        wait.expire();
+        wait.run(() -> seen.add("read"));
+        assertEquals(List.of("given up"), seen);
+    }
+
+    @Test
+    void aLateAnswerOfTheStoreIsNotUsed() {
+        wait.run(() -> assertThrows(StoreException.class, () -> wait.call(() -> {
+            wait.expire();
+            return "bytes";
+        })));
+        assertEquals(List.of("given up"), seen);
+    }
+
+    @Test
+    void aReaderAtWorkKeepsItsRequestAndMakesNoMoreCalls() {
+        wait.run(() -> {
+            seen.add(wait.call(() -> "bytes"));
+            wait.expire();
+            assertThrows(StoreException.class, () -> wait.call(() -> seen.add("called")));
+        });
+        assertEquals(List.of("bytes"), seen);
+    }
+}
