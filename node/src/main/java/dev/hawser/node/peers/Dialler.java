@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Opens the connections that a node lacks: to the peers that it wants, and to its seeds while it is lost. */
 final class Dialler {
     private static final int CONNECT_MILLIS = 1000;
+    /** A new key replaces all of a node's links within about this time. All at once, they fill a busy core for a second. */
+    private static final long REKEYING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final PeerLinks links;
     private final LinkSettings settings;
@@ -32,6 +35,7 @@ final class Dialler {
     private int lonelyTicks;
     private int seedTicks;
     private int nextSeed;
+    private long nextRekeyAt = System.nanoTime();
 
     Dialler(PeerLinks links, LinkSettings settings, LinkHost host, KeyRing keys, EventLoopGroup network,
             Executor control) {
@@ -112,12 +116,24 @@ final class Dialler {
             if (link == null || link.ownRank < own.rank() || link.isWorn()) {
                 // The lower id goes first, which spares most pairs a duplicate handshake.
                 boolean myTurn = link != null || settings.node() < state.node || state.missingTicks > 1;
-                if (myTurn && state.address != null && state.mayDial(System.nanoTime())) {
+                if (myTurn && state.address != null && state.mayDial(System.nanoTime())
+                        && (link == null || link.ownRank == own.rank() || takeTurnToRekey())) {
                     dial(state, nextAddress(state, state.address), peerChannel, own);
                 }
                 return;
             }
         }
+    }
+
+    /** Turns that were missed between two ticks are made up, as a node may have more links than there are ticks. */
+    private boolean takeTurnToRekey() {
+        long now = System.nanoTime();
+        if (now - nextRekeyAt < 0) {
+            return false;
+        }
+        long late = Math.min(now - nextRekeyAt, TimeUnit.MILLISECONDS.toNanos(settings.heartbeatMillis()));
+        nextRekeyAt = now - late + REKEYING_NANOS / PeerChannel.ALL.size() / links.states().size();
+        return true;
     }
 
     /** The directory's address and another take turns, so that whichever is wrong cannot hide the peer. */
