@@ -30,9 +30,15 @@ A client whose every seed has moved, and that was not running at the time, canno
 Certifying the old key again would need its public half from a node that may be down, and a second way to deliver certificates. A rotation already does both.
 The price is a second step for a node that was down when it moved.
 
-`https-names` rides on the node's answer to `next-keys`. A separate call could fail by itself, and the rotation would then drop the names silently. It is the node's word, so a
-stolen node can ask for any name but another node's host, and so for a DNS alias of one; the command prints them, and the name constraints that retire a key exclude its whole certificate. Keeping the names in the
-directory would close that, at the cost of a second place to set them.
+A name must be the operator's word. At first it was the node's, less other nodes' hosts, so a stolen node could have had a DNS alias of another certified.
+
+| Where the approval is kept | Verdict |
+|---|---|
+| A new kind of directory record | It needs level 2, an order at every founding and restore, and a way to prove it to the command. |
+| **In the certificates themselves** | Chosen. The directory already has each node's newest, under the authority's signature. |
+
+The names are in the HTTPS leaf and the hosts in both, so the difference is what was approved, and a host that the node has left is not inherited.
+A bundle's first key is not in the directory, so the node shows that one. Once the directory has a key, what the node shows is ignored: it cannot bring back a withdrawn name.
 
 ## A list that is never silently stale
 

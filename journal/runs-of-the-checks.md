@@ -169,9 +169,9 @@ All that landed after 652e4e72 was read for wrong answers, losses and leaks. Two
 | `TermAudit` counted the members that the directory knew. Those who had left, and lingered in their last term, could make each new member drop a true log. | It now takes a majority of every generation that may be in force. The script plays the lingering members' acks. |
 | A replica took an entry that it could not read, in a damaged spilled run, for one that differs from a base's end. It would have given up acked entries after it, and still counted as recovered. | Such a replica takes no base. The script shows the decision, and not the loss. |
 | A replica that a base had freed of a forged log kept that log's stream names, and could not list its tenant. | The listing leaves out names without a head. Not scripted. |
-| A node could have any name certified for HTTPS, also another node's host. | Other nodes' hosts are refused. Any other name is still on the node's word. |
+| A node could have any name certified for HTTPS, also another node's host. | Fixed: [only the operator adds a name](moving-nodes.md#names-come-with-a-new-key). |
 | `Feeds.cursorAtAppend` gives a cursor without a fingerprint. If a restore loses its event and the log grows past it, the feed goes on with no `lost_in_restore`. | Fixed: the method asks the shard for the hash. |
-| A warrant does not expire, so whoever was sent one can read that node's status until the authority is rotated. | Open. |
+| A warrant does not expire, so whoever was sent one can read that node's status until the authority is rotated. | Fixed: it names a random number that the node forgets within a minute. A date would have failed at a node with a wrong clock. |
 | Tunnels need no key, so any holder of a profile can use up a member's, and deny others their way round. | Open. |
 
 Nothing was found in certificates, lookups across a trim, the replay of a base, eras and tokens, provisioners' reach, freezes, `RecentSteps`,

@@ -1,7 +1,9 @@
 package dev.hawser.node;
 
+import dev.hawser.admin.Challenges;
 import dev.hawser.admin.Warrant;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
@@ -54,6 +56,7 @@ final class KeyRotation {
     private final Engine engine;
     private final Executor files;
     private final Alarms alarms;
+    private final Challenges challenges = new Challenges(System::nanoTime);
     private final AtomicBoolean saveQueued = new AtomicBoolean();
     private @Nullable Topology seen;
     private volatile boolean copyIsOutdated = true;
@@ -88,11 +91,20 @@ final class KeyRotation {
     }
 
     void register(Operations operations) {
-        operations.registerForAdmins("next-keys",
-                (_, _) -> new Reply.Result(new KeyRequest(keys.next(), parts.config().https().names()).encode()));
+        operations.registerForAdmins("next-keys", (_, _) -> {
+            IssuedKey inUse = keys.current().issued();
+            return new Reply.Result(
+                    new KeyRequest(keys.next(), HttpsNames.of(inUse).isEmpty() ? null : inUse).encode());
+        });
         operations.registerForAdmins("install-keys", (_, call) -> install(IssuedKey.decode(call.body())));
         operations.registerKeyless(Warrant.CALL, (_, call) -> {
+            if (call.body().length == 0) {
+                return new Reply.Result(challenges.fresh().write(new WireWriter()).toBytes());
+            }
             Warrant warrant = Warrant.decode(call.body());
+            if (!challenges.isOpen(warrant.challenge())) {
+                return Reply.Failure.of(ErrorCode.FORBIDDEN, "the authority's word has expired; run the command again");
+            }
             return warrant.holds(directory.cluster(), node, directory.topology().authorities().getLast())
                     ? operations.callAsAdmin(warrant.operation(), warrant.body())
                     : Reply.Failure.of(ErrorCode.FORBIDDEN, "that is not signed by this cluster's newest authority");
@@ -167,7 +179,8 @@ final class KeyRotation {
                 ? Authority.hostsOf(topology.node(node).spec(), https.names())
                 : https.names();
         String alarm = "this node's HTTPS certificate lacks its host or one of its `https-names`; run"
-                + " `hawser keys rotate --node " + node + "`";
+                + " `hawser keys rotate --node " + node
+                + (https.names().isEmpty() ? "`" : " --https-names LIST`, with all the names that it should have");
         if (wanted.stream().allMatch(keys.current()::names)) {
             alarms.clear(alarm);
         } else {

@@ -64,11 +64,22 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
 
     public IssuedKey issue(Hash cluster, int node, int keyEpoch, PublicKeys keys, Collection<String> hosts,
             Instant expiry) {
+        return issue(cluster, node, keyEpoch, keys, hosts, hosts, expiry);
+    }
+
+    /** The same for a node's own hosts, and the {@link HttpsNames} that an operator has approved. */
+    public IssuedKey issue(Hash cluster, NodeSpec node, int keyEpoch, PublicKeys keys, List<String> names) {
+        return issue(cluster, node.id(), keyEpoch, keys, hostsOf(node), hostsOf(node, names),
+                Instant.now().plus(NODE_CERTIFICATE_LIFE));
+    }
+
+    private IssuedKey issue(Hash cluster, int node, int keyEpoch, PublicKeys keys, Collection<String> hosts,
+            Collection<String> httpsHosts, Instant expiry) {
         long rank = KeyRank.of(epoch, keyEpoch);
         Identity identity = new Identity(cluster.toString(), Identity.Role.NODE, node, rank);
         return new IssuedKey(KeyCertificate.issue(cluster, signingKey, node, rank, keys.signing()),
                 Stream.concat(chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream(),
-                        Stream.of(Certificates.httpsLeaf(this, identity, keys.tls(), hosts, expiry))).map(Der::bytes)
+                        Stream.of(Certificates.httpsLeaf(this, identity, keys.tls(), httpsHosts, expiry))).map(Der::bytes)
                         .toList());
     }
 

@@ -63,9 +63,9 @@ class PemFilesTest {
     @Test
     void onlyHostsCanBeAskedFor() {
         assertEquals(List.of("a.example.net", "10.0.0.1", "::1"),
-                KeyRequest.parseNames("A.example.net, 10.0.0.1 [::1],"));
+                HttpsNames.parse("A.example.net, 10.0.0.1 [::1],"));
         for (String bad : List.of("*.example.net", "a:443", "https://a", "1.hawser.invalid", "a,".repeat(501))) {
-            assertThrows(IllegalArgumentException.class, () -> KeyRequest.parseNames(bad), bad);
+            assertThrows(IllegalArgumentException.class, () -> HttpsNames.parse(bad), bad);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.admin.Deadline;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.Spread;
 import dev.hawser.admin.Warrant;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.KeyRank;
@@ -18,6 +19,7 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.transport.Der;
 import dev.hawser.wire.WireReader;
 import java.util.List;
@@ -47,20 +49,20 @@ public final class KeysEnrol extends AdminCommand {
         Reply.Routes routes = topology.routes(0);
         try (HawserClient client = HawserClient.connect(lenient,
                 ClientOptions.defaults().withRoutes(() -> routes).withRetiredKeysAccepted())) {
-            KeyRequest next = Rotation.allowed(topology,
-                    KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0])));
+            KeyRequest next = KeyRequest.decode(ask(admin, topology, client, "next-keys", new byte[0]));
+            List<String> names = HttpsNames.approved(topology, node, next.inUse());
             NodeStatus report = WireReader.leading(ask(admin, topology, client, AdminClient.STATUS, new byte[0]),
                     NodeStatus::read);
             long rankInUse = Rotation.rankInUse(topology, node, report);
             int authority = Math.max(topology.authorityInUse(), KeyRank.authority(rankInUse));
-            IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next);
+            IssuedKey issued = Rotation.issue(admin, admin.authority(authority), entry, rankInUse, next.keys(), names);
             int epoch = KeyRank.epoch(issued.rank());
             String action = "enrol node " + node + " with key " + epoch;
             if (knowsCredential) {
                 new AdminClient(client).announce(node, Admin.actor(), action);
             }
             var _ = ask(admin, topology, client, "install-keys", issued.encode());
-            Rotation.noteNames(next.names(), terminal());
+            Rotation.noteNames(names, terminal());
             print(new Enrolled(node, epoch), "Enrolled node " + node + " with key " + epoch + ".");
             if (!profile.seeds().contains(entry.spec().client()) && admin.evidence().isConfirmed()) {
                 ProfileFile.refreshSeeds(profilePath(), topology, terminal());
@@ -86,8 +88,10 @@ public final class KeysEnrol extends AdminCommand {
                 throw CliException.of(refusal.code(), refusal.failure().message());
             }
             knowsCredential = false;
+            Id128 challenge = WireReader.whole(Admin.await(client.callAsync(node, Warrant.CALL, new byte[0])),
+                    Id128::read);
             return Admin.await(client.callAsync(node, Warrant.CALL,
-                    Warrant.sign(admin.cluster(), topology.authorities(), admin.authority(), node, operation, body)
+                    Warrant.sign(admin.cluster(), topology.authorities(), admin.authority(), node, challenge, operation, body)
                             .encode()));
         }
     }

@@ -4,7 +4,9 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.api.KeyRank;
+import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.directory.topology.NodeEntry;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,6 +35,9 @@ public final class KeysRotate extends HawserCommand {
     @Option(names = "--authority", description = "The cluster's authority, and with it every node's keys. It rewrites the authority file and the admin profile.")
     private boolean newAuthority;
 
+    @Option(names = "--https-names", paramLabel = "LIST", description = "The names and addresses, between commas, to certify for HTTPS beside each node's host. '' leaves none (default: those that it has).")
+    private @Nullable String httpsNames;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "60", description = "Stop waiting after this long (default: ${DEFAULT-VALUE}). The rotation goes on.")
     private int seconds;
 
@@ -39,6 +45,8 @@ public final class KeysRotate extends HawserCommand {
     protected void run() throws IOException, InterruptedException {
         AdminCommand.requireUsage(Stream.of(all, !named.isEmpty(), newAuthority).filter(given -> given).count() == 1,
                 "give one of --all, --node N and --authority");
+        AdminCommand.requireUsage(httpsNames == null || !newAuthority, "--https-names goes with --all or --node N");
+        List<String> names = parseNames();
         if (newAuthority) {
             AuthorityChange.begin(profilePath());
         }
@@ -46,6 +54,9 @@ public final class KeysRotate extends HawserCommand {
             ClusterStatus status = admin.status();
             Authority authority = admin.authority();
             Rotation rotation = new Rotation(admin, authority);
+            if (httpsNames != null) {
+                rotation.replaceNames(names);
+            }
             rotation.start(status, due(status, authority, rotation));
             Rotation.Remaining remaining = rotation.await(new Deadline(Duration.ofSeconds(seconds)), terminal());
             rotation.noteNames(terminal());
@@ -61,6 +72,14 @@ public final class KeysRotate extends HawserCommand {
             if (!remaining.none()) {
                 exitFailed();
             }
+        }
+    }
+
+    private List<String> parseNames() {
+        try {
+            return httpsNames == null ? List.of() : HttpsNames.parse(httpsNames);
+        } catch (IllegalArgumentException e) {
+            throw CliException.usage("--https-names: " + e.getMessage());
         }
     }
 

@@ -5,7 +5,9 @@ import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.pki.Authority;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.KeyRequest;
+import dev.hawser.admin.pki.PublicKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Change;
@@ -47,6 +49,7 @@ final class Rotation {
     private final Map<Integer, Long> goals = new TreeMap<>();
     private final Set<Integer> unissued = new TreeSet<>();
     private final Set<String> names = new TreeSet<>();
+    private @Nullable List<String> given;
     private @Nullable Retirement retirement;
 
     Rotation(Admin admin, Authority authority) {
@@ -65,24 +68,21 @@ final class Rotation {
         return possible ? rank : 0;
     }
 
-    /** What may be certified of a node's request. Its own hosts are added to any. */
-    static KeyRequest allowed(Topology topology, KeyRequest request) {
-        return request.names().isEmpty()
-                ? request
-                : request.without(
-                        topology.members().stream().flatMap(node -> Authority.hostsOf(node.spec()).stream()).toList());
-    }
-
     /** Signs a node's next public keys, at an epoch above any that it has used or been offered. */
-    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, KeyRequest request) {
+    static IssuedKey issue(Admin admin, Authority authority, NodeEntry node, long rankInUse, PublicKeys keys,
+            List<String> names) {
         int epoch = node.nextEpoch(rankInUse);
         // A thief can use up a node's epochs. Under a newer authority, any epoch outranks them.
         if (epoch > KeyRank.MAX_EPOCH / 2
                 && authority.epoch() > KeyRank.authority(Math.max(node.newestRank(), rankInUse))) {
             epoch = 1;
         }
-        return authority.issue(admin.cluster(), node.id(), epoch, request.keys(),
-                Authority.hostsOf(node.spec(), request.names()));
+        return authority.issue(admin.cluster(), node.spec(), epoch, keys, names);
+    }
+
+    /** Certifies these names for HTTPS, in place of those that each node has. */
+    void replaceNames(List<String> httpsNames) {
+        given = httpsNames;
     }
 
     /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
@@ -98,9 +98,11 @@ final class Rotation {
             if (request == null || report == null) {
                 unissued.add(id);
             } else {
-                request = allowed(status.topology(), request);
-                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), request);
-                names.addAll(request.names());
+                List<String> approved = given != null
+                        ? given
+                        : HttpsNames.approved(status.topology(), id, request.inUse());
+                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), request.keys(), approved);
+                names.addAll(approved);
                 unissued.remove(id);
                 goals.put(id, issued.rank());
                 changes.add(new Change.IssueKey(issued));
@@ -121,14 +123,14 @@ final class Rotation {
         return goals.keySet();
     }
 
-    /** Shows the names that were certified on the nodes' own word. */
+    /** Shows the names that were certified beside the nodes' hosts. */
     void noteNames(Terminal terminal) {
         noteNames(names, terminal);
     }
 
     static void noteNames(Collection<String> names, Terminal terminal) {
         if (!names.isEmpty()) {
-            terminal.note("hawser: certified for HTTPS, as `https-names` asks: " + String.join(", ", names));
+            terminal.note("hawser: also certified for HTTPS: " + String.join(", ", names));
         }
     }
 

@@ -80,6 +80,10 @@ class HttpsNetworkTest {
         String usual = Files.readString(config);
         restart(config, usual.replace("hawser.example.net", "hawser.example.net, More.example.net"));
         cluster.awaitSaying("lacks its host or one of its `https-names`");
+        cluster.ok("keys rotate --node 3");
+        assertTrue(cluster.running(3).keys().names("hawser.example.net"), "approved when it was founded");
+        assertFalse(cluster.running(3).keys().names("more.example.net"), "only the node's word");
+        cluster.ok("keys rotate --node 3 --https-names hawser.example.net,More.example.net");
         assertTrue(cluster.ok("keys rotate --node 3").err().contains("more.example.net"));
         assertTrue(cluster.running(3).keys().names("more.example.net"));
         assertFalse(cluster.run("status").out().contains("https-names"));

@@ -1,7 +1,7 @@
 package dev.hawser.node.config;
 
 import dev.hawser.admin.pki.Authority;
-import dev.hawser.admin.pki.KeyRequest;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.admin.pki.SecretKeys;
 import dev.hawser.api.KeyRank;
 import dev.hawser.client.files.PrivateFiles;
@@ -39,10 +39,10 @@ public record Bundle(Path folder) {
     record FirstKeys(SecretKeys secrets, IssuedKey issued) {
         static FirstKeys issue(Hash cluster, Authority authority, NodeSpec node, int epoch,
                 Map<String, String> settings) {
-            List<String> names = KeyRequest.parseNames(settings.getOrDefault(HttpsSettings.NAMES, ""));
+            List<String> names = HttpsNames.parse(settings.getOrDefault(HttpsSettings.NAMES, ""));
             SecretKeys secrets = SecretKeys.generate();
             return new FirstKeys(secrets,
-                    authority.issue(cluster, node.id(), epoch, secrets.publicKeys(), Authority.hostsOf(node, names)));
+                    authority.issue(cluster, node, epoch, secrets.publicKeys(), names));
         }
     }
 

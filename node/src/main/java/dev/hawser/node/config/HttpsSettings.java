@@ -1,6 +1,6 @@
 package dev.hawser.node.config;
 
-import dev.hawser.admin.pki.KeyRequest;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.client.files.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ public record HttpsSettings(@Nullable Own own, List<String> names) {
     public record Own(Path certificate, Path key) {}
 
     static HttpsSettings read(Path file, SettingsFile settings) throws IOException {
-        List<String> names = settings.optional(NAMES, KeyRequest::parseNames, List.of());
+        List<String> names = settings.optional(NAMES, HttpsNames::parse, List.of());
         boolean hasCertificate = settings.optional(CERTIFICATE, _ -> true, false);
         if (hasCertificate != settings.optional(KEY, _ -> true, false)) {
             throw new IOException(file + ": give both " + CERTIFICATE + " and " + KEY + "; they may name one file");

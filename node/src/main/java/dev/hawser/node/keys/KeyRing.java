@@ -140,7 +140,7 @@ public final class KeyRing {
     private NodeKeys prepare(SecretKeys keys, IssuedKey issued) {
         NodeChains chains = NodeChains.of(issued);
         TlsKey tls = new TlsKey(keys.tls().getPrivate(), chains.links());
-        return new NodeKeys(new Signer(cluster, issued.keyCertificate(), keys.signing()), tls,
+        return new NodeKeys(new Signer(cluster, issued.keyCertificate(), keys.signing()), issued, tls,
                 new TlsKey(tls.key(), chains.https()), tls.dialling(trust.peers()),
                 tls.accepting(trust.peers(), Protocol.PEER), tls.accepting(trust.clients(), Protocol.CLIENT));
     }
