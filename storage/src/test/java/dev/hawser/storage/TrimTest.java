@@ -13,7 +13,9 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.catalog.Manifest;
+import dev.hawser.storage.disk.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -153,6 +155,39 @@ class TrimTest {
         s.start();
         assertEquals(new Store.Span(6, 10), s.store.span(0, 7));
         assertEquals(11, s.store.head(0, Batches.streamKey("s")).version());
+    }
+
+    @Test
+    void theAnchorKeepsTheLastReleaseOutFromBeforeTheFirstBaseOrFenceIsWritten() throws IOException {
+        for (boolean fence : new boolean[]{false, true}) {
+            logs.get(0).clear();
+            SteppedStore s = new SteppedStore(1);
+            s.store.save(0, Batches.hardState(0, 1, 1));
+            IntStream.range(0, 10).forEach(_ -> append(s, 0));
+            s.tick(2);
+            assertEquals(List.of(2, 2), anchorFormats(s));
+            if (fence) {
+                s.store.save(0, Batches.hardState(0, 1, 1).withFence(1));
+            } else {
+                s.store.rebase(base(0, 5, 5));
+            }
+            s.store.flush();
+            SteppedStore.step(s.writer);
+            s.losePowerAndStart();
+            assertTrue(anchorFormats(s).contains(3));
+            for (int i = 0; i < 2; i++) {
+                append(s, 1);
+                s.tick(1);
+            }
+            assertEquals(List.of(3, 3), anchorFormats(s));
+            logs.get(1).clear();
+        }
+    }
+
+    private static List<Integer> anchorFormats(SteppedStore s) throws IOException {
+        Disk disk = s.disk.copy().mount();
+        ByteBuffer anchor = ByteBuffer.wrap(disk.readPart("anchor", 0, 2 * disk.blockBytes()));
+        return List.of(anchor.getInt(8), anchor.getInt(disk.blockBytes() + 8));
     }
 
     private SteppedStore trimmedStore() throws IOException {

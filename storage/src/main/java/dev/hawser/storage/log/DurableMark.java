@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * slots are written in turn, and the higher one counts.
  *
  * <p>Every release reads both slots before anything else, so one slot in a newer format makes an older release refuse the
- * folder. The first {@link #advance} writes that slot, before the log is written to.
+ * folder. That slot is written before the first record that needs it, so until then the older release is a way back.
  */
 final class DurableMark {
     static final String FILE = "anchor";
@@ -23,11 +23,13 @@ final class DurableMark {
     private @Nullable FileHeader newest;
     private int nextSlot;
     private volatile boolean damaged;
+    private volatile int format = FileHeader.FORMAT;
 
     DurableMark(Disk disk, boolean exists) throws IOException {
         this.disk = disk;
         for (int slot = 0; exists && slot < 2; slot++) {
             FileHeader fileHeader = FileHeader.read(disk, FILE, (long) slot * disk.blockBytes());
+            format = Math.max(format, fileHeader == null ? 0 : fileHeader.format());
             if (fileHeader != null && (newest == null || AGE.compare(fileHeader, newest) > 0)) {
                 newest = fileHeader;
                 nextSlot = 1 - slot;
@@ -55,13 +57,25 @@ final class DurableMark {
         }
     }
 
+    /** From any thread, before a record of the newest format is queued. */
+    void needNewestFormat() {
+        format = FileHeader.NEWEST_FORMAT;
+    }
+
+    /** Before each write to the log. */
+    void declareFormat(FolderIdentity identity) throws IOException {
+        if (format > FileHeader.FORMAT && (newest == null || newest.format() < format)) {
+            advance(identity, 0);
+        }
+    }
+
     void advance(FolderIdentity identity, long durable) throws IOException {
         boolean anew = newest == null || damaged;
-        if (newest != null && !anew && durable <= newest.end() && newest.format() == FileHeader.FORMAT) {
+        if (newest != null && !anew && durable <= newest.end() && newest.format() == format) {
             return;
         }
         int block = disk.blockBytes();
-        FileHeader fileHeader = new FileHeader(identity, 2L * block, Math.max(durable, durable()), 0);
+        FileHeader fileHeader = new FileHeader(identity, 2L * block, Math.max(durable, durable()), 0, format);
         ByteBuffer slots = ByteBuffer.allocate(2 * block);
         fileHeader.writeTo(slots);
         if (anew) {

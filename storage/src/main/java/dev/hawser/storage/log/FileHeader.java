@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param records how many records a packed segment holds
  */
 record FileHeader(FolderIdentity identity, long fileBytes, long end, int records, int format) {
-    /** What this release writes. Format 2 only adds kinds of record, so files of format 1 are read as they are. */
+    /** What this release writes at first. Each format only adds kinds of record, so older files are read as they are. */
     static final int FORMAT = 2;
+    /** With bases and fences, which come only at the cluster's second level. Only the anchor says so. */
+    static final int NEWEST_FORMAT = 3;
     static final int BYTES = 128;
     private static final long MAGIC = 0x4841575345524c47L; // "HAWSERLG"
     private static final int CHECK_AT = BYTES - Integer.BYTES;
@@ -50,8 +52,8 @@ record FileHeader(FolderIdentity identity, long fileBytes, long end, int records
             return null;
         }
         int format = in.getInt();
-        if (format < 1 || format > FORMAT) {
-            throw new IOException("the data folder " + disk + " " + Formats.unreadable("" + format, FORMAT));
+        if (format < 1 || format > NEWEST_FORMAT) {
+            throw new IOException("the data folder " + disk + " " + Formats.unreadable("" + format, NEWEST_FORMAT));
         }
         FolderIdentity identity = new FolderIdentity(Hash.read(new WireReader(in)), in.getInt(), in.getLong());
         return new FileHeader(identity, in.getLong(), in.getLong(), in.getInt(), format);

@@ -43,6 +43,9 @@ public final class Log {
 
     /** Adds a record made with {@link LogRecord#begin}, and returns its address. */
     public long append(WireWriter record, LogRecord.Kind kind, int shard, int incarnation, long number) {
+        if (kind == LogRecord.Kind.BASE || (kind == LogRecord.Kind.PROMISE && number > 0)) {
+            files.durableMark.needNewestFormat();
+        }
         return queue.append(record, 0, kind, shard, incarnation, number).address;
     }
 
@@ -121,6 +124,7 @@ public final class Log {
     private void write() throws IOException {
         Group group = queue.next();
         if (group != null) {
+            files.durableMark.declareFormat(files.identity);
             segments.write(group, buffer.slices(group.start(), group.end()));
             written = group;
         }
