@@ -172,7 +172,7 @@ All that landed after 652e4e72 was read for wrong answers, losses and leaks. Two
 | A node could have any name certified for HTTPS, also another node's host. | Fixed: [only the operator adds a name](moving-nodes.md#names-come-with-a-new-key). |
 | `Feeds.cursorAtAppend` gives a cursor without a fingerprint. If a restore loses its event and the log grows past it, the feed goes on with no `lost_in_restore`. | Fixed: the method asks the shard for the hash. |
 | A warrant does not expire, so whoever was sent one can read that node's status until the authority is rotated. | Fixed: it names a random number that the node forgets within a minute. A date would have failed at a node with a wrong clock. |
-| Tunnels need no key, so any holder of a profile can use up a member's, and deny others their way round. | Open. |
+| Tunnels need no key, so any holder of a profile can use up a member's, and deny others their way round. | Fixed: [they need a key, and are shared](way-round.md). |
 
 Nothing was found in certificates, lookups across a trim, the replay of a base, eras and tokens, provisioners' reach, freezes, `RecentSteps`,
 the leader that waits out a loss of all its peers, or the counting of a block's acks together.

@@ -17,9 +17,10 @@ the same lease. The leader sees an ordinary client, so it may be of the last rel
 it has and at most every 100 ms, whether the member's last heartbeat from that node is on time. Only a yes costs handshakes.
 A slow leader can get one more handshake for each client thread. Appends use the tunnel only while it answers and the direct connection does not.
 
-**Bounds.** A tunnel needs no key, and each is a handshake that the leader charges to the member's host. Unbounded, any holder of a client
-certificate could have spent that allowance, and so blocked the member's forwarding. Hence 20 a second, well under the 50 that a host is allowed to fail.
-Such a holder can still crowd out others' tunnels, which leaves them where they were without any.
+**Bounds.** Each tunnel is a handshake that the leader charges to the member's host. Unbounded, a client could have spent that allowance, and so
+blocked the member's forwarding. Hence 20 a second, well under the 50 that a host is allowed to fail. At first a tunnel needed no key, so any holder of a
+profile could use them all up. Now the client shows the member's own pass, which the member has just seen on the append. Those who open tunnels
+split the rate and leave a share over, and the payer with the most seats gives one up. A fixed rate for each payer was simpler, but a few together would fill the whole.
 
 **Measured** only in the simulator (`DetourTest`): the first append after the cut ends within 700 ms, of which 350 are the client's usual patience
 with a silent node, and later ones within 100 ms. Throughput through a tunnel was not measured.

@@ -23,14 +23,16 @@ import java.util.Set;
  * @param successions each authority's signature on the next, up to the one that signed this
  * @param challenge one of the node's {@link Challenges}, with which the warrant ends
  */
-public record Warrant(List<KeyCertificate> successions, Id128 challenge, String operation, byte[] body, byte[] signature) {
+public record Warrant(List<KeyCertificate> successions, Id128 challenge, String operation, byte[] body,
+        byte[] signature) {
     /** The operation that takes one. With no body, it gives a challenge. */
     public static final String CALL = "warrant";
     /** As many as a certificate's chain can span. It bounds the signatures that a stranger can have checked. */
     private static final int MOST_SUCCESSIONS = 16;
     private static final Set<String> STEPS = Set.of("next-keys", "install-keys", AdminClient.STATUS);
 
-    public static Warrant sign(Hash cluster, List<AuthorityKey> published, Authority signer, int node, Id128 challenge, String operation,
+    public static Warrant sign(Hash cluster, List<AuthorityKey> published, Authority signer, int node, Id128 challenge,
+            String operation,
             byte[] body) {
         int end = signer.epoch() + 1;
         return new Warrant(published.subList(Math.max(1, end - MOST_SUCCESSIONS), end).stream()
@@ -55,16 +57,19 @@ public record Warrant(List<KeyCertificate> successions, Id128 challenge, String 
     }
 
     private static Hash digest(Hash cluster, int node, Id128 challenge, String operation, byte[] body) {
-        return Sha256.of(challenge.write(cluster.write(Domain.WARRANT.begin()).number(node)).string(operation).bytes(body));
+        return Sha256
+                .of(challenge.write(cluster.write(Domain.WARRANT.begin()).number(node)).string(operation).bytes(body));
     }
 
     public byte[] encode() {
-        return challenge.write(new WireWriter().list(successions, KeyCertificate::write)).string(operation).bytes(body).raw(signature)
+        return challenge.write(new WireWriter().list(successions, KeyCertificate::write)).string(operation).bytes(body)
+                .raw(signature)
                 .toBytes();
     }
 
     public static Warrant decode(byte[] bytes) {
-        return WireReader.whole(bytes, in -> new Warrant(in.list(MOST_SUCCESSIONS, KeyCertificate::read), Id128.read(in), in.string(),
-                in.bytes(), in.raw(SigningKey.SIGNATURE_BYTES)));
+        return WireReader.whole(bytes,
+                in -> new Warrant(in.list(MOST_SUCCESSIONS, KeyCertificate::read), Id128.read(in), in.string(),
+                        in.bytes(), in.raw(SigningKey.SIGNATURE_BYTES)));
     }
 }

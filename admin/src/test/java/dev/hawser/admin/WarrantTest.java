@@ -26,7 +26,8 @@ class WarrantTest {
 
     @Test
     void aNodeTakesTheNewestAuthoritysWordHoweverManyItSleptThrough() {
-        Warrant warrant = Warrant.decode(Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, "next-keys", BODY).encode());
+        Warrant warrant = Warrant
+                .decode(Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, "next-keys", BODY).encode());
         published.forEach(known -> assertTrue(warrant.holds(CLUSTER, 3, known)));
     }
 
@@ -37,19 +38,24 @@ class WarrantTest {
         assertFalse(warrant.holds(CLUSTER, 4, known));
         assertFalse(warrant.holds(Hash.ZERO, 3, known));
         assertFalse(
-                new Warrant(warrant.successions(), CHALLENGE, "install-keys", BODY, warrant.signature()).holds(CLUSTER, 3, known));
-        assertFalse(new Warrant(warrant.successions(), CHALLENGE, "next-keys", new byte[0], warrant.signature()).holds(CLUSTER, 3,
+                new Warrant(warrant.successions(), CHALLENGE, "install-keys", BODY, warrant.signature()).holds(CLUSTER,
+                        3, known));
+        assertFalse(new Warrant(warrant.successions(), CHALLENGE, "next-keys", new byte[0], warrant.signature()).holds(
+                CLUSTER, 3,
                 known));
-        assertFalse(Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, AdminClient.TENANTS, BODY).holds(CLUSTER, 3, known));
+        assertFalse(Warrant.sign(CLUSTER, published, third, 3, CHALLENGE, AdminClient.TENANTS, BODY).holds(CLUSTER, 3,
+                known));
     }
 
     @Test
     void anEarlierAuthorityOrAStrangersSuccessorIsRefused() {
-        assertFalse(Warrant.sign(CLUSTER, published, first, 3, CHALLENGE, "next-keys", BODY).holds(CLUSTER, 3, published.get(1)));
+        assertFalse(Warrant.sign(CLUSTER, published, first, 3, CHALLENGE, "next-keys", BODY).holds(CLUSTER, 3,
+                published.get(1)));
         Authority stranger = Authority.create();
         Authority heir = stranger.next();
         assertFalse(Warrant
-                .sign(CLUSTER, List.of(published.getFirst(), succession(stranger, heir)), heir, 3, CHALLENGE, "next-keys", BODY)
+                .sign(CLUSTER, List.of(published.getFirst(), succession(stranger, heir)), heir, 3, CHALLENGE,
+                        "next-keys", BODY)
                 .holds(CLUSTER, 3, published.getFirst()));
     }
 

@@ -150,15 +150,19 @@ public sealed interface Request {
         }
     }
 
-    /**
-     * Answered by {@link Reply.Result} if the node can carry this client's bytes to another node's client port.
-     *
-     * @param open false only to ask. With true, the rest of the connection after that reply is the tunnel.
-     */
-    record Tunnel(int node, boolean open) implements Keyless {
+    /** Answered by {@link Reply.Result} if the node can carry this client's bytes to another node's client port. */
+    record AskTunnel(int node) implements Keyless {
         @Override
         public void write(WireWriter out, String shown) {
-            out.u8(9).number(node).bool(open);
+            out.u8(9).number(node);
+        }
+    }
+
+    /** The same, and the rest of the connection after that reply is the tunnel. The key's payer pays for it. */
+    record OpenTunnel(String key, int node) implements Request {
+        @Override
+        public void write(WireWriter out, String shown) {
+            out.u8(10).string(shown).number(node);
         }
     }
 
@@ -226,7 +230,8 @@ public sealed interface Request {
             case 7 -> new Confirm(in.number());
             case 8 ->
                 new Streams(in.string(), in.string(), in.smallNumber(), in.string(), in.string(), in.smallNumber());
-            case 9 -> new Tunnel(in.smallNumber(), in.bool());
+            case 9 -> new AskTunnel(in.smallNumber());
+            case 10 -> new OpenTunnel(in.string(), in.smallNumber());
             default -> null;
         };
     }

@@ -52,17 +52,17 @@ final class Detours {
 
     /**
      * A member has named a leader that is in trouble here. It is first asked whether it hears that node now, so a leader
-     * that is down costs one small request, and no handshake.
+     * that is down costs one small request, and no handshake. The tunnel is opened in the name of {@code key}.
      */
-    void seek(NodeChannel leader, NodeChannel member, IoThread thread) {
+    void seek(NodeChannel leader, NodeChannel member, String key, IoThread thread) {
         Way way = ways.computeIfAbsent(leader.node(), node -> new Way(leader, io.nanos()));
         if (io.nanos() - way.nextTryAt < 0 || !isWanted(way)) {
             return;
         }
         way.nextTryAt = io.nanos() + ASK_AGAIN_NANOS;
-        thread.probe(member, new Request.Tunnel(leader.node(), false), (by, reply) -> {
+        thread.probe(member, new Request.AskTunnel(leader.node()), (by, reply) -> {
             if (reply instanceof Reply.Result && way.equals(ways.get(leader.node())) && isWanted(way)) {
-                dial(way, member);
+                dial(way, member, key);
             }
         });
     }
@@ -71,11 +71,13 @@ final class Detours {
         return way.direct.inTrouble() && (way.channel == null || way.channel.hasEnded());
     }
 
-    private void dial(Way way, NodeChannel member) {
+    private void dial(Way way, NodeChannel member, String key) {
         int node = way.direct.node();
         way.nextTryAt = io.nanos() + DIAL_AGAIN_NANOS;
         way.channel = new NodeChannel(node, way.direct.address + " by way of node " + member.node(),
-                channel -> io.dialThrough(member.address, member.node(), node, keyFloor, channel), passes,
+                channel -> io.dialThrough(member.address, member.node(), node, shown -> passes.toShow(key, shown),
+                        keyFloor, channel),
+                passes,
                 new LastAnswer(io.nanos()), observer, io);
         way.channel.dial();
     }

@@ -5,6 +5,7 @@ import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -56,8 +57,9 @@ public interface Io extends Executor {
     CompletableFuture<Connection> dial(String address, int node, IntToLongFunction keyFloor,
             NodeConnection.Listener listener);
 
-    /** The same, through a tunnel at the member that has this address. */
-    CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+    /** The same, through a tunnel at the member that has this address, which is shown the pass for its certificate. */
+    CompletableFuture<Connection> dialThrough(String address, int member, int node, Function<Identity, String> pass,
+            IntToLongFunction keyFloor,
             NodeConnection.Listener listener);
 
     /** Ends the thread and its connections. */

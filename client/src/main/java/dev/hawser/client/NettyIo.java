@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.Sockets;
 import io.netty.channel.EventLoop;
@@ -8,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -64,10 +66,11 @@ final class NettyIo implements Io {
     }
 
     @Override
-    public CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+    public CompletableFuture<Connection> dialThrough(String address, int member, int node,
+            Function<Identity, String> pass, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
         return new RenewingConnection(
-                each -> NodeConnection.openThrough(loop, tls.get(), address, member, node, keyFloor,
+                each -> NodeConnection.openThrough(loop, tls.get(), address, member, node, pass, keyFloor,
                         NodeChannel.GIVE_UP_MILLIS, each),
                 listener).open();
     }

@@ -109,7 +109,7 @@ final class PendingCall {
                 || (outgoing instanceof Request.Routes && reply instanceof Reply.Routes)
                 || (outgoing instanceof Request.ProveRoutes && reply instanceof Reply.RoutesProof)
                 || (request instanceof Request.Confirm && reply instanceof Reply.Confirmation)
-                || (request instanceof Request.Tunnel && reply instanceof Reply.Result)
+                || (request instanceof Request.AskTunnel && reply instanceof Reply.Result)
                 || (request instanceof Request.Call && reply instanceof Reply.Result);
     }
 

@@ -323,7 +323,7 @@ final class Router implements NodeChannel.Observer {
             call.setback = Reply.Failure.of(ErrorCode.UNAVAILABLE,
                     channel + " sends this client to node " + hint + ", but " + hinted.setback().message());
             if (call.isAppend() && hint != channel.node() && channel.equals(routingTable.link(channel.node()))) {
-                routingTable.detours.seek(hinted, channel, ioThread);
+                routingTable.detours.seek(hinted, channel, call.request.key(), ioThread);
             }
         }
         if (failure.code() == ErrorCode.MISROUTED && routingTable.isProven() && (hint == 0 || call.hops > 0)) {

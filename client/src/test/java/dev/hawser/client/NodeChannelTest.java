@@ -9,6 +9,7 @@ import dev.hawser.transport.NodeConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,7 @@ class NodeChannelTest {
 
         @Override
         public CompletableFuture<Connection> dialThrough(String address, int member, int node,
+                Function<Identity, String> pass,
                 IntToLongFunction keyFloor,
                 NodeConnection.Listener listener) {
             throw new UnsupportedOperationException();

@@ -213,10 +213,14 @@ public final class Node implements NodeContext, AutoCloseable {
             case Request.Append _ -> wiring.engine.handle(request, reservation, latencies().appends().until(reply));
             case Request.Read _ -> wiring.engine.handle(request, reservation, latencies().reads().until(reply));
             case Request.Call call -> operations.handle(call, reservation, reply);
-            case Request.Tunnel tunnel ->
-                reply.accept(WayRound.to(tunnel.node(), engine().failureDetector(), engine().directory().topology()));
+            case Request.AskTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
+            case Request.OpenTunnel tunnel -> reply.accept(wayTo(tunnel.node()));
             default -> wiring.engine.handle(request, reservation, reply);
         }
+    }
+
+    private Reply wayTo(int node) {
+        return WayRound.to(node, engine().failureDetector(), engine().directory().topology());
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.node;
 import static dev.hawser.node.Await.until;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,10 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.accounts.BearerKey;
+import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.Credential;
 import dev.hawser.transport.NodeConnection;
 import dev.hawser.transport.PeerRefusedException;
 import dev.hawser.transport.Sockets;
@@ -19,6 +24,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +45,18 @@ class TunnelTest implements NodeConnection.Listener {
     private static EventLoopGroup loops;
     private static Profile profile;
     private static SslContext tls;
+    private static String tenantsKey;
 
+    private String key = profile.key();
     private final Map<Long, Reply> replies = new ConcurrentHashMap<>();
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = TestCluster.start(folder, 3, 1, Map.of("memory", "256MiB"));
         cluster.createTenant("acme", 1);
+        BearerKey bearer = new BearerKey(Passes.newKey(new SecureRandom()));
+        tenantsKey = bearer.text(cluster.order(new Change.IssueCredential(
+                Credential.of(bearer.hash(), Access.READ_WRITE, List.of("acme"), "acme"))).index());
         loops = Sockets.loops("test", 1);
         profile = cluster.founded().admin();
         tls = profile.tls();
@@ -95,10 +106,23 @@ class TunnelTest implements NodeConnection.Listener {
     }
 
     @Test
-    void aMemberKeepsOnlySoManyTunnelsAndTheQuietestMakesWay() {
-        List<NodeConnection> tunnels = new ArrayList<>(Stream.generate(() -> openOnceHeard(3, 2)).limit(65).toList());
+    void aProfileWithoutAKeyOpensNone() {
+        openOnceHeard(2, 1).close();
+        key = "";
+        until("it is refused for that", () -> open(2, 1, _ -> 0).handle((opened, refusal) -> {
+            assertNull(opened);
+            return refusal.getMessage().contains("a tunnel needs a valid key");
+        }).join());
+    }
+
+    @Test
+    void aMemberKeepsOnlySoManyTunnelsAndTheQuietestOfTheLargestHolderMakesWay() {
+        NodeConnection neighbours = openOnceHeard(3, 2);
+        key = tenantsKey;
+        List<NodeConnection> tunnels = new ArrayList<>(Stream.generate(() -> openOnceHeard(3, 2)).limit(64).toList());
         NodeConnection first = tunnels.removeFirst();
         until("the first is closed", () -> !first.isOpen());
+        tunnels.add(neighbours);
         assertTrue(tunnels.stream().allMatch(NodeConnection::isOpen));
         tunnels.forEach(NodeConnection::close);
     }
@@ -112,7 +136,8 @@ class TunnelTest implements NodeConnection.Listener {
     }
 
     private CompletableFuture<NodeConnection> open(int member, int node, IntToLongFunction keyFloor) {
-        return NodeConnection.openThrough(loops.next(), tls, address(member), member, node, keyFloor, 5000, this);
+        return NodeConnection.openThrough(loops.next(), tls, address(member), member, node,
+                shown -> new Passes().toShow(key, shown), keyFloor, 5000, this);
     }
 
     private static String address(int node) {

@@ -120,7 +120,7 @@ public final class Samples {
         values.addAll(List.of(directory.topology(), directory.routes(), new Request.Locate(key, "tenant-1"),
                 new Request.Routes(key), new Request.Call(key, "status", new byte[]{1}),
                 new Reply.Result(new byte[]{2}), new Request.ProveRoutes(3), new Request.Confirm(4),
-                new Request.Tunnel(5, true),
+                new Request.AskTunnel(5), new Request.OpenTunnel("key", 5),
                 directory.prover().routes(Request.ProveRoutes.NOTHING), directory.prover().confirm(0),
                 new Reply.Located(new ShardRange(1, 2, 3)), new Change.CreateTenant("tenant", new Id128(1, 2), 2, 3),
                 new Change.SetQuota("tenant", 4), new Change.RevokeCredential(5), new Change.AddNode(Keys.spec(6)),

@@ -96,7 +96,7 @@ public final class ClientPort {
         this.buffers = buffers;
         this.refused = refused;
         lobby = new Lobby(pools, refused);
-        tunnels = new Tunnels(lobby, refused);
+        tunnels = new Tunnels(refused);
     }
 
     /** For a stand-in node that has no tenants: the port has pools of its own, and one payer for everything. */
@@ -244,10 +244,8 @@ public final class ClientPort {
         private void admit(long id, Request request) {
             if (request instanceof Request.Keyless || Request.Routes.KEYLESS.equals(request)) {
                 Reservation nothing = pools.open(Payer.STRANGERS);
-                Consumer<Reply> answer = reply -> answer(id, reply, nothing,
-                        UNRESERVED_ANSWER_BYTES + Footprint.of(reply));
                 handler.handle(request, nothing,
-                        request instanceof Request.Tunnel tunnel && tunnel.open() ? tunnelTo(answer) : answer);
+                        reply -> answer(id, reply, nothing, UNRESERVED_ANSWER_BYTES + Footprint.of(reply)));
                 account();
                 return;
             }
@@ -257,19 +255,21 @@ public final class ClientPort {
             Reservation reservation = pools.open(handler.requestPayer(request));
             Reply refusal = hasSlot(request) ? reservation.admit(request) : refuseConnection();
             if (refusal == null) {
-                handler.handle(request, reservation, reply -> answer(id, reply, reservation, 0));
+                Consumer<Reply> answer = reply -> answer(id, reply, reservation, 0);
+                handler.handle(request, reservation,
+                        request instanceof Request.OpenTunnel ? tunnelTo(reservation.payer(), answer) : answer);
             } else {
                 answer(id, refusal, reservation, UNRESERVED_ANSWER_BYTES);
             }
         }
 
-        /** Takes the handler's answer to a {@link Request.Tunnel}, which is an address or a refusal. */
-        private Consumer<Reply> tunnelTo(Consumer<Reply> answer) {
+        /** Takes the handler's answer to a {@link Request.OpenTunnel}, which is an address or a refusal. */
+        private Consumer<Reply> tunnelTo(Payer payer, Consumer<Reply> answer) {
             WireReader.require(!tunnelAsked, "a second tunnel on one connection");
             tunnelAsked = true;
             return way -> loop().execute(() -> {
                 if (way instanceof Reply.Result address) {
-                    tunnels.open(channel, new String(address.body(), StandardCharsets.UTF_8), room -> {
+                    tunnels.open(channel, payer, new String(address.body(), StandardCharsets.UTF_8), room -> {
                         tunnelHasRoom = room;
                         account();
                     }, answer);

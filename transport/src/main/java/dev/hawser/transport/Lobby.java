@@ -23,7 +23,7 @@ public final class Lobby {
     }
 
     public void enter(Channel channel) {
-        waiting.enter(channel);
+        waiting.enter(channel, Payer.STRANGERS);
     }
 
     /** The connection is in use, although it shows no key. */

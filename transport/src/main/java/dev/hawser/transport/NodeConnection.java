@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -73,10 +74,10 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
         return result;
     }
 
-    /** As {@link #open}, but through a {@link Request.Tunnel} at the member that answers at {@code address}. */
+    /** As {@link #open}, but through a {@link Request.OpenTunnel} at the member that answers at {@code address}. */
     public static CompletableFuture<NodeConnection> openThrough(EventLoop loop, SslContext tls, String address,
-            int member,
-            int node, IntToLongFunction keyFloor, int connectMillis, Listener listener) {
+            int member, int node,
+            Function<Identity, String> pass, IntToLongFunction keyFloor, int connectMillis, Listener listener) {
         CompletableFuture<NodeConnection> result = new CompletableFuture<>();
         CompletableFuture<Reply> answer = new CompletableFuture<>();
         CompletableFuture<NodeConnection> carrier = open(loop, tls, address, member, keyFloor, connectMillis,
@@ -100,7 +101,7 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
                 outer.close();
                 return outer;
             });
-            outer.send(1, new Request.Tunnel(node, true));
+            outer.send(1, new Request.OpenTunnel(pass.apply(outer.node()), node));
             answer.thenAcceptAsync(reply -> {
                 if (reply instanceof Reply.Failure refusal) {
                     result.completeExceptionally(new IOException(refusal.message()));

@@ -1,29 +1,40 @@
 package dev.hawser.transport;
 
+import dev.hawser.pools.Payer;
 import io.netty.channel.Channel;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
-/** A bounded set of connections, in which the one that has been quiet longest is closed to make way. Thread-safe. */
+/**
+ * A bounded set of connections. To make way, the payer that holds the most loses the one that has been quiet longest.
+ * Thread-safe.
+ */
 final class Seats {
     private final long capacity;
     private final Consumer<Refusal> refused;
-    private final Set<Channel> seated = new LinkedHashSet<>();
+    private final Map<Channel, Payer> seated = new LinkedHashMap<>();
+    private final Map<Payer, Integer> held = new HashMap<>();
 
     Seats(long capacity, Consumer<Refusal> refused) {
         this.capacity = capacity;
         this.refused = refused;
     }
 
-    void enter(Channel channel) {
+    void enter(Channel channel, Payer payer) {
         Channel evicted = null;
         synchronized (this) {
-            if (seated.size() >= capacity) {
-                evicted = seated.iterator().next();
-                seated.remove(evicted);
+            leave(channel);
+            seated.put(channel, payer);
+            held.merge(payer, 1, Integer::sum);
+            if (seated.size() > capacity) {
+                int most = Collections.max(held.values());
+                evicted = seated.entrySet().stream().filter(seat -> held.getOrDefault(seat.getValue(), 0) == most)
+                        .findFirst().orElseThrow().getKey();
+                leave(evicted);
             }
-            seated.add(channel);
         }
         channel.closeFuture().addListener(closed -> leave(channel));
         if (evicted != null) {
@@ -33,12 +44,16 @@ final class Seats {
     }
 
     synchronized void heard(Channel channel) {
-        if (seated.remove(channel)) {
-            seated.add(channel);
+        Payer payer = seated.remove(channel);
+        if (payer != null) {
+            seated.put(channel, payer);
         }
     }
 
     synchronized void leave(Channel channel) {
-        seated.remove(channel);
+        Payer payer = seated.remove(channel);
+        if (payer != null) {
+            held.computeIfPresent(payer, (owner, count) -> count == 1 ? null : count - 1);
+        }
     }
 }

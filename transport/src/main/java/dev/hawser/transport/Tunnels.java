@@ -2,14 +2,13 @@ package dev.hawser.transport;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
-import dev.hawser.pools.TokenBucket;
+import dev.hawser.pools.Payer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -18,19 +17,15 @@ import java.util.function.Consumer;
  */
 final class Tunnels {
     static final int MAX_OPEN = 64;
-    static final int BURST = 32;
-    /** Each is a handshake that the far node charges to this host, whose own connections must still get in. */
-    private static final long NANOS_EACH = TimeUnit.SECONDS.toNanos(1) / 20;
     private static final int CONNECT_MILLIS = 1000;
     private static final Reply OPEN = new Reply.Result(new byte[0]);
+    private static final Reply NO_KEY = Reply.Failure.of(ErrorCode.UNAUTHENTICATED, "a tunnel needs a valid key");
     private static final Reply TOO_FAST = Reply.Failure.of(ErrorCode.OVERLOADED, "it is asked for too many tunnels");
 
-    private final Lobby lobby;
     private final Seats open;
-    private final TokenBucket openings = new TokenBucket();
+    private final TunnelRate rate = new TunnelRate();
 
-    Tunnels(Lobby lobby, Consumer<Refusal> refused) {
-        this.lobby = lobby;
+    Tunnels(Consumer<Refusal> refused) {
         open = new Seats(MAX_OPEN, refused);
     }
 
@@ -39,12 +34,16 @@ final class Tunnels {
      *
      * @param listen is told whether the far end has room for more of the client's bytes
      */
-    void open(Channel client, String address, Consumer<Boolean> listen, Consumer<Reply> reply) {
-        if (!mayOpen()) {
+    void open(Channel client, Payer payer, String address, Consumer<Boolean> listen, Consumer<Reply> reply) {
+        if (payer.equals(Payer.STRANGERS)) {
+            reply.accept(NO_KEY);
+            return;
+        }
+        if (!rate.take(payer, System.nanoTime())) {
             reply.accept(TOO_FAST);
             return;
         }
-        open.enter(client);
+        open.enter(client, payer);
         Addresses.resolveAll(address).whenCompleteAsync((found, failure) -> {
             if (failure == null) {
                 connect(client, found, listen, reply);
@@ -52,15 +51,6 @@ final class Tunnels {
                 reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "it cannot look up " + address));
             }
         }, client.eventLoop());
-    }
-
-    private synchronized boolean mayOpen() {
-        long now = System.nanoTime();
-        boolean allowed = openings.debtNanos(now) < BURST * NANOS_EACH;
-        if (allowed) {
-            openings.take(NANOS_EACH, now);
-        }
-        return allowed;
     }
 
     private void connect(Channel client, List<InetSocketAddress> untried, Consumer<Boolean> listen,
@@ -102,7 +92,6 @@ final class Tunnels {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            lobby.heard(client);
             open.heard(client);
         }
 

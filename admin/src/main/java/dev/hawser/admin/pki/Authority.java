@@ -79,7 +79,8 @@ public record Authority(int epoch, SigningKey signingKey, PrivateKey caKey, X509
         Identity identity = new Identity(cluster.toString(), Identity.Role.NODE, node, rank);
         return new IssuedKey(KeyCertificate.issue(cluster, signingKey, node, rank, keys.signing()),
                 Stream.concat(chain(Certificates.leaf(this, identity, keys.tls(), hosts, expiry)).stream(),
-                        Stream.of(Certificates.httpsLeaf(this, identity, keys.tls(), httpsHosts, expiry))).map(Der::bytes)
+                        Stream.of(Certificates.httpsLeaf(this, identity, keys.tls(), httpsHosts, expiry)))
+                        .map(Der::bytes)
                         .toList());
     }
 

@@ -91,7 +91,8 @@ public final class KeysEnrol extends AdminCommand {
             Id128 challenge = WireReader.whole(Admin.await(client.callAsync(node, Warrant.CALL, new byte[0])),
                     Id128::read);
             return Admin.await(client.callAsync(node, Warrant.CALL,
-                    Warrant.sign(admin.cluster(), topology.authorities(), admin.authority(), node, challenge, operation, body)
+                    Warrant.sign(admin.cluster(), topology.authorities(), admin.authority(), node, challenge, operation,
+                            body)
                             .encode()));
         }
     }

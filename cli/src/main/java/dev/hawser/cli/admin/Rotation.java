@@ -101,7 +101,8 @@ final class Rotation {
                 List<String> approved = given != null
                         ? given
                         : HttpsNames.approved(status.topology(), id, request.inUse());
-                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report), request.keys(), approved);
+                IssuedKey issued = issue(admin, authority, node, rankInUse(status.topology(), id, report),
+                        request.keys(), approved);
                 names.addAll(approved);
                 unissued.remove(id);
                 goals.put(id, issued.rank());

@@ -6,7 +6,7 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.topology.Topology;
 import java.nio.charset.StandardCharsets;
 
-/** Decides where a {@link Request.Tunnel} may lead: only to the client port of a peer that this node hears now. */
+/** Decides where a {@link Request.OpenTunnel} may lead: only to the client port of a peer that this node hears now. */
 public final class WayRound {
     private WayRound() {}
 

@@ -132,7 +132,7 @@ public final class RequestHandler {
             case Request.Locate locate -> locate.tenant();
             case Request.Feed feed -> feed.tenant();
             case Request.Streams streams -> streams.tenant();
-            case Request.Routes _,Request.Keyless _,Request.Call _ -> null;
+            case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> null;
         };
         Tenant tenant = name == null ? null : directory.tenant(name);
         if (!allows(credential, request)) {
@@ -172,7 +172,7 @@ public final class RequestHandler {
             case Request.Locate locate -> credential.mayRead(locate.tenant()) || credential.mayWrite(locate.tenant());
             case Request.Feed feed ->
                 feed.tenant() == null ? credential.allTenants() : credential.mayRead(feed.tenant());
-            case Request.Routes _,Request.Keyless _ -> true;
+            case Request.Routes _,Request.Keyless _,Request.OpenTunnel _ -> true;
             case Request.Call _ -> false;
         };
     }
@@ -210,7 +210,7 @@ public final class RequestHandler {
                     new PendingRead(directory, streams.key(), version, reservation, reply));
             case Request.Locate locate ->
                 directory.prover().locate(Objects.requireNonNull(tenant), locate.provenTenants());
-            case Request.Routes _,Request.Keyless _,Request.Call _ -> directory.routes();
+            case Request.Routes _,Request.Keyless _,Request.OpenTunnel _,Request.Call _ -> directory.routes();
         };
     }
 

@@ -11,7 +11,8 @@ import java.util.Collection;
 import java.util.stream.Stream;
 
 /** A node's keys in use, with the contexts that present them. Replaced as a whole when the node changes keys. */
-public record NodeKeys(Signer signer, IssuedKey issued, TlsKey tls, TlsKey https, SslContext dialPeer, SslContext acceptPeer,
+public record NodeKeys(Signer signer, IssuedKey issued, TlsKey tls, TlsKey https, SslContext dialPeer,
+        SslContext acceptPeer,
         SslContext acceptClient) {
     public long rank() {
         return signer.keyCertificate().rank();

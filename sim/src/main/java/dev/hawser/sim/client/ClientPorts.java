@@ -94,7 +94,7 @@ final class ClientPorts {
         Identity shown = connection.node();
         if (boot == null) {
             reply.accept(Reply.Failure.of(ErrorCode.UNAVAILABLE, "this node is down"));
-        } else if (request instanceof Request.Tunnel tunnel) {
+        } else if (request instanceof Request.AskTunnel tunnel) {
             boot.later(0, () -> reply.accept(
                     WayRound.to(tunnel.node(), boot.engine().failureDetector(), boot.engine().directory().topology())));
         } else if (request instanceof Request.Keyless) {

@@ -9,6 +9,7 @@ import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Keys;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.World;
+import dev.hawser.transport.Identity;
 import dev.hawser.transport.NodeConnection;
 import java.net.ConnectException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.logging.Logger;
 import java.util.random.RandomGenerator;
@@ -206,7 +208,8 @@ public final class SimulatedIo implements Io {
     }
 
     @Override
-    public CompletableFuture<Connection> dialThrough(String address, int member, int node, IntToLongFunction keyFloor,
+    public CompletableFuture<Connection> dialThrough(String address, int member, int node,
+            Function<Identity, String> pass, IntToLongFunction keyFloor,
             NodeConnection.Listener listener) {
         CompletableFuture<Connection> opening = new Unforgiving<>();
         Boot carrier = world.machines().stream().filter(each -> each.node == member).map(Machine::boot)

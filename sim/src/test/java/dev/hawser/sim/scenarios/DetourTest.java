@@ -65,7 +65,7 @@ class DetourTest {
             stage.world.watch(new Watcher() {
                 @Override
                 public void disclosed(Identity node, Request request) {
-                    if (request instanceof Request.Tunnel) {
+                    if (request instanceof Request.AskTunnel) {
                         asked.add(request);
                     }
                 }
