@@ -47,10 +47,14 @@ final class Witnesses {
         tell(Rounds::review);
     }
 
+    /** The map probes linearly and does not stir its keys. Multiplying by an odd number does, and keeps them distinct. */
+    static long grantKey(int shard, int node) {
+        return ((long) Shards.ordinal(shard) * Integer.MAX_VALUE + node) * 0x9E3779B97F4A7C15L;
+    }
+
     /** Also renews the lease, when that is due. */
     Rounds.Verdict judge(int shard, Identity node) {
-        // The map probes linearly and does not stir its keys. Multiplying by an odd number does, and keeps them distinct.
-        long key = ((long) Shards.ordinal(shard) * Integer.MAX_VALUE + node.node()) * 0x9E3779B97F4A7C15L;
+        long key = grantKey(shard, node.node());
         Grant grant = grants.get(key);
         if (grant != null && grant.view.equals(rounds.view()) && grant.revision == routingTable.revision()
                 && grant.rank == node.rank() && rounds.clock.nanos() - grant.until < 0) {

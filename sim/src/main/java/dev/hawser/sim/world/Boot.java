@@ -328,6 +328,7 @@ public final class Boot implements Platform {
     public void alarm(String message) {
         world.trace(() -> this + " raises an alarm: " + message);
         alarms.add(message);
+        world.tell(watcher -> watcher.alarmed(this));
         if (message.contains("another process")) {
             world.reach(Landmark.TWIN_DISPLACED, this);
         }

@@ -57,6 +57,9 @@ public interface Watcher {
     /** A real client has sent a request, as it is on the wire, to the holder of a certificate. */
     default void disclosed(Identity node, Request request) {}
 
+    /** A node raises an alarm, in the middle of whatever it is doing. */
+    default void alarmed(Boot boot) {}
+
     default void reached(Landmark landmark, Boot boot) {}
 
     /** Every machine is lost, and the history has been cut back to what the archive had. */

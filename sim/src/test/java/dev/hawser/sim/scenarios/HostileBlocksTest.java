@@ -13,7 +13,10 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
+import dev.hawser.sim.world.Boot;
+import dev.hawser.sim.world.Watcher;
 import dev.hawser.wire.WireReader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -127,6 +130,28 @@ class HostileBlocksTest {
             s.until("there is an alarm", () -> !s.b.boot().alarms().isEmpty());
             assertRejected(s, Rejection.EQUIVOCATION, block(s, next(s)));
             s.operator.revokeKey(s.a);
+        });
+    }
+
+    /** The long way may read or change the replica's log, which the store must then agree with. */
+    @Test
+    void anEntryThatWasTakenIsStoredBeforeALaterOneGoesTheLongWay() {
+        Stage.play(s -> {
+            s.settle();
+            SealedBatch taken = next(s);
+            s.world.history.tolerate(taken.first());
+            List<Boolean> wasStored = new ArrayList<>();
+            s.world.watch(new Watcher() {
+                @Override
+                public void alarmed(Boot boot) {
+                    wasStored.add(boot.store().slot(0, taken.firstIndex()) != null);
+                }
+            });
+            s.isolate(s.b);
+            s.deliver(s.a, s.b, block(s, taken, next(s)));
+            s.until("the second is found to contradict the first", () -> !wasStored.isEmpty());
+            assertEquals(List.of(true), wasStored);
+            s.endsDown();
         });
     }
 

@@ -37,17 +37,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisledReplicaTest {
     /** The first key seals, and all of them ack. */
     private static void forgeAtE(Stage s, int entries, List<Signer> keys) {
-        LogPosition last = s.last(s.e);
+        forgeAt(s, s.e, entries, keys);
+    }
+
+    /** All but the first entry are of streams of their own. */
+    static void forgeAt(Stage s, Machine victim, int entries, List<Signer> keys) {
+        LogPosition last = s.last(victim);
         for (int i = 0; i < entries; i++) {
             SealedBatch forged = s.forger.batch(keys.getFirst(), 0, last.term(), last,
                     s.forger.eventBatch(Stage.TENANT, i == 0 ? Stage.STREAM : "forged-" + i));
-            s.world.history.tolerate(forged.first(), s.e, keys.stream().skip(1).map(Stage::peer).toList());
-            s.network.deliver(Stage.peer(keys.getFirst()), s.e.boot(),
+            s.world.history.tolerate(forged.first(), victim, keys.stream().skip(1).map(Stage::peer).toList());
+            s.network.deliver(Stage.peer(keys.getFirst()), victim.boot(),
                     s.forger.frame(new Message.Append(0, last.term(), List.of(forged))));
             last = forged.last().position();
         }
-        ack(s, s.e, last, keys);
-        assertEquals(last, s.last(s.e));
+        ack(s, victim, last, keys);
+        assertEquals(last, s.last(victim));
     }
 
     /** Each key acks as the incarnation that the victim's log seats. */

@@ -17,7 +17,10 @@ import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -166,6 +169,36 @@ class TrimmingTest {
             Future<Checkpoint> proof = s.d.boot().engine().checkpoint(0, cursor.index());
             s.until("a trimmed entry is proved", proof::isDone);
             assertEquals(cursor, proof.resultNow().body().position().anchor());
+        });
+    }
+
+    /** C takes the base before it hears of the retirement, so it keeps its index, and the forged names in it. */
+    @Test
+    void streamsOfAForgedLogAreNotListedOnceABaseHasReplacedIt() {
+        play(s -> {
+            trimAll(s, 5);
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.c);
+            s.rotate(s.a, s.b);
+            MisledReplicaTest.forgeAt(s, s.c, 6, stolen);
+            assertEquals(s.last(s.c).index(), s.committed(s.c));
+            IntStream.range(0, 20).forEach(_ -> s.commit(s.a));
+            long forged = s.last(s.c).index();
+            s.within(60 * SECOND, "A and B trim", () -> trimmed(s.a) > forged && trimmed(s.b) > forged);
+            Stage.Dam news = s.dam((_, _, message) -> message instanceof Message.Deltas
+                    || (message instanceof Message.ForShard ofShard && ofShard.shard() == Shards.DIRECTORY));
+            s.network.heal();
+            s.within(60 * SECOND, "C takes a base", () -> trimmed(s.c) > forged);
+            news.remove();
+            s.settle();
+
+            Id128 tenant = s.world.history.directory().tenant(Stage.TENANT).id();
+            assertTrue(s.c.boot().store().streams(0, tenant, new byte[0], 10).contains("forged-1"));
+            Request.Streams list = new Request.Streams(s.newAppend().key(), Stage.TENANT, 0, "", "", 2);
+            Reply.Streams page = (Reply.Streams) s.ask(s.c, list);
+            assertEquals(List.of(Stage.STREAM), page.streams().stream().map(StreamHead::name).toList());
+            assertEquals(s.ask(s.a, list), page);
         });
     }
 
