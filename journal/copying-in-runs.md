@@ -13,7 +13,9 @@ A copied entry cost `48d06e0` a signature, two decodings and a score of objects 
 | **Runs under the leader's seal on the last entry** | Chosen. The chain extends it to the rest, and the receiver commits as before, on acks or a checkpoint. |
 
 No check on an entry was lost: the receiver hashes each, and checks its link, tenant and version. The sender checks only its records' checksums, which cover
-their addresses. A record that was spoilt in memory before its checksum was taken would therefore be refused by the receiver at each try, and not repaired. Not built.
+their addresses. A record that was spoilt in memory before its checksum was taken is therefore refused by the receiver. So whatever is read
+a second time is hashed, and its seal checked, and a bad record is [mended](mending.md) like any other. Hashing every time would cost about 3 µs an entry, and would miss a spoilt seal.
+The script also showed that the mender and the compactor took such a record for sound by its checksum, and kept it in place of its patch.
 
 ## On an idle machine
 

@@ -6,6 +6,7 @@ import dev.hawser.archive.shard.Volume;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -62,7 +63,9 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private void fill(Volume filling) {
         long until = Math.min(mostBytes, filling.weight() + STEP_BYTES);
         while (next <= committed && filling.weight() < until) {
-            Stretch stretch = loop.store.copy(objects.shard(), next);
+            // A spoilt record would fail every volume's read-back. Read by itself, it is found and repaired.
+            Run run = loop.store.copy(objects.shard(), next);
+            Stretch stretch = run != null && run.isSound() ? run : null;
             if (stretch == null) {
                 SealedBatch batch = loop.store.run(objects.shard(), next);
                 if (batch == null) {

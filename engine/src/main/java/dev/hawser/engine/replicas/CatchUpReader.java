@@ -4,12 +4,16 @@ import dev.hawser.consensus.Slice;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the sealed batches that {@link CatchUp} sends. It may wait for the disk, unless they were only just appended. */
@@ -22,11 +26,15 @@ final class CatchUpReader {
     private final Loop loop;
     private final Repairs repairs;
     final SharedRuns runs;
+    private final Proofs proofs;
+    /** By shard, the furthest entry that has been read for a member. */
+    private final Map<Integer, Long> furthest = new ConcurrentHashMap<>();
 
     CatchUpReader(Loop loop, Repairs repairs) {
         this.loop = loop;
         this.repairs = repairs;
         runs = new SharedRuns(loop.store, loop.settings.queueBytes());
+        proofs = new Proofs(loop.directory);
     }
 
     /**
@@ -56,9 +64,26 @@ final class CatchUpReader {
         return slice;
     }
 
+    /**
+     * The first time, only checksums are checked, and hashes and seals are left to the receiver. It may have refused what
+     * is read again, and would for ever if that was spoilt in memory before it was stored.
+     */
     private @Nullable Stretch read(int shard, long from, boolean inBulk) {
+        boolean again = from <= furthest.getOrDefault(shard, 0L);
         Run run = inBulk ? runs.read(shard, from) : null;
-        return run != null ? run : loop.store.run(shard, from);
+        if (run != null && (!again || (run.isSound() && proofs.verifies(run.seal(), run.end().hash())))) {
+            return noted(shard, run);
+        }
+        SealedBatch batch = loop.store.run(shard, from);
+        if (batch != null && again && !proofs.verifies(batch.seal(), batch.end().hash())) {
+            throw new DamagedException(shard, from);
+        }
+        return batch == null ? null : noted(shard, batch);
+    }
+
+    private Stretch noted(int shard, Stretch read) {
+        furthest.merge(shard, read.end().index(), Math::max);
+        return read;
     }
 
     /** As {@link Store#readBack}, but null if a run is damaged. */

@@ -4,6 +4,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -163,6 +164,15 @@ public final class Run implements Stretch {
             entries = new BlockScanner(cluster, bytes, bounds[bounds.length - 1], size()).scan();
         }
         return entries;
+    }
+
+    /** Whether its bytes hash to its end. A {@link Builder}'s may not, if they were spoilt before they were stored. */
+    public boolean isSound() {
+        try {
+            return checked(cluster, entries(), bounds, seal).end.equals(end);
+        } catch (MalformedException e) {
+            return false;
+        }
     }
 
     public Seal seal() {

@@ -7,6 +7,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Consecutive entries of one shard and term, with the leader's seal on the last, which the chain extends to the rest.
@@ -28,6 +29,12 @@ public record SealedBatch(List<Entry> entries, Seal seal) implements Stretch {
 
     public int shard() {
         return first().shard();
+    }
+
+    /** Whether each entry follows the one before. */
+    public boolean isChain() {
+        return IntStream.range(1, entries.size())
+                .allMatch(at -> entries.get(at).follows(entries.get(at - 1).position()));
     }
 
     public SignedHead signedHead() {

@@ -4,6 +4,7 @@ import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,10 +14,12 @@ import dev.hawser.engine.loop.Counters;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Run;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.Store;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,6 +132,45 @@ class CopiedRunsTest {
             damage(s, s.b, victim);
             s.until("the run is repaired", () -> repaired(s.b) == 4);
             assertServesAll(s, s.b);
+        });
+    }
+
+    /** As if in memory, before the checksum was taken: a multiple of CRC-32C's polynomial leaves that as it was. */
+    private static void spoil(Stage s, Machine machine, List<Spot> spots) {
+        s.assume(!spots.isEmpty());
+        machine.markRotten();
+        for (Spot spot : spots) {
+            BitSet.valueOf(new long[]{0x105EC76F1L}).stream()
+                    .forEach(bit -> machine.disk.flipBit(spot.file(), spot.offset() + bit / 8, bit % 8));
+        }
+    }
+
+    /** Only a copy reads the entry. In the middle of a run it breaks the chain, and at the end it fails the seal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"inside", "end", "seal"})
+    void aRecordThatWasSpoiltBeforeItsChecksumIsMendedWhenItIsCopied(String where) {
+        Stage.play(6, 1, s -> {
+            List<Written> written = write(s, 60);
+            Written inside = insideARun(written);
+            Written victim = where.equals("inside") ? inside : written.get(written.indexOf(inside) + 2);
+            s.settle();
+            SealedBatch sound = s.a.boot().store().run(0, victim.index);
+            s.run(30 * SECOND);
+            s.a.kill();
+            spoil(s, s.a,
+                    where.equals("seal") ? Spot.find(s.a, sound.seal().signature()) : Spot.find(s.a, victim.append));
+            s.a.start();
+            s.until("A leads again", () -> s.replica(s.a).takesProposals());
+            Machine added = s.nodes.get(5);
+            s.moveAndWait(s.a, s.b, s.c, s.d, added);
+            assertTrue(repaired(s.a) > 0);
+            s.within(60 * SECOND, "its segment is written again", () -> !s.a.boot().store().hasDamage());
+            s.a.killAndDeleteManifest();
+            s.a.start();
+            SealedBatch mended = s.a.boot().store().run(0, victim.index);
+            assertEquals(sound.end(), mended.end());
+            assertArrayEquals(sound.seal().signature(), mended.seal().signature());
+            assertServesAll(s, added);
         });
     }
 

@@ -154,13 +154,8 @@ final class StoreReader {
 
     @Nullable
     SealedBatch run(int shard, long number) {
-        return this.<SealedBatch>read(shard, number, location -> {
-            SealedBatch batch = batches.at(location.address());
-            return batch != null
-                    && batch.entries().stream().anyMatch(entry -> entry.position().equals(location.position()))
-                            ? batch
-                            : null;
-        });
+        return this.<SealedBatch>read(shard, number,
+                location -> batches.indexedAt(location.address(), number, entry -> locateRun(shard, entry)));
     }
 
     private <T> @Nullable T read(int shard, long number, Function<Location, @Nullable T> checkedRead) {

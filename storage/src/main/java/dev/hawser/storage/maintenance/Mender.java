@@ -264,7 +264,9 @@ public final class Mender {
                 return;
             }
             LogRecord record = log.record(run.address());
-            SealedBatch batch = batches.at(run.address());
+            StoredReplica replica = catalog.replica(run.shard());
+            SealedBatch batch = batches.indexedAt(run.address(), run.firstIndex(),
+                    entry -> replica == null ? null : replica.locate(entry, indexer.index));
             if (record != null && batch != null) {
                 patch(new Log.Place(run.address(), record.storedBytes()), record.incarnation(), batch);
             } else {

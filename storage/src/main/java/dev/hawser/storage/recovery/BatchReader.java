@@ -4,6 +4,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.MerkleTree;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.BlockSeal;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.catalog.BatchCodec;
@@ -13,8 +14,10 @@ import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.Log;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes runs from records. An entry that was stored from a block gets its own seal here. Thread-safe. */
@@ -38,6 +41,32 @@ public final class BatchReader {
     public SealedBatch at(long address) {
         LogRecord record = log.record(address);
         return record == null || !record.kind().holdsEntries() ? null : of(record, BatchCodec.decode(cluster, record));
+    }
+
+    /**
+     * The same, and null unless the entries are those that the index has there. Bytes that were spoilt in memory pass the
+     * checksum that was taken of them afterwards.
+     *
+     * @param entry the index of one that it must hold
+     */
+    public @Nullable SealedBatch indexedAt(long address, long entry, LongFunction<@Nullable Location> index) {
+        SealedBatch batch;
+        try {
+            batch = at(address);
+        } catch (MalformedException e) {
+            return null;
+        }
+        if (batch == null || entry < batch.firstIndex() || entry > batch.last().index() || !batch.isChain()) {
+            return null;
+        }
+        // The chain vouches for all before the last entry that has not been replaced.
+        for (Entry stored : batch.entries().reversed()) {
+            Location location = index.apply(stored.index());
+            if (location != null && location.address() == address) {
+                return location.position().equals(stored.position()) ? batch : null;
+            }
+        }
+        return null;
     }
 
     /** Returns null if its block's seal is damaged. */

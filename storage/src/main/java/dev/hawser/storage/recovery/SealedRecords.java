@@ -43,14 +43,15 @@ public final class SealedRecords implements LogVisitor {
             sealAddress = record.address();
             sealIsSound = true;
         }
+        // Even a record whose checksum holds may have been spoilt before that was taken.
+        LogRecord patch = record.kind().holdsEntries() ? files.patches().find(record.address()) : null;
         if (record.kind() != LogRecord.Kind.ENTRY) {
-            visitor.record(record);
+            visitor.record(patch != null ? patch : record);
             return;
         }
         if (BatchCodec.sealAddress(record) != sealAddress) {
             lookFor(BatchCodec.sealAddress(record));
         }
-        LogRecord patch = files.patches().find(record.address());
         if (patch != null || sealIsSound) {
             visitor.record(patch != null ? patch : record);
         } else {
