@@ -55,8 +55,16 @@ final class ElectionTimer {
                 && (host.now() - heardAt < host.timing().failure() || peers.leads(leader, replica.shard));
     }
 
-    /** Whether the leader may be as well as ever, since this node could hear nobody. It then backs no candidate. */
-    boolean awaitsLeader() {
+    /**
+     * Whether it backs no candidate. A candidate has waited its whole time, so a voter needs only half of that to agree.
+     * Otherwise an election would wait for the slowest of a majority to notice.
+     */
+    boolean standsByLeader() {
+        return (isLed() && !host.peers().isLate(replica.leader())) || awaitsLeader();
+    }
+
+    /** Whether the leader may be as well as ever, since this node could hear nobody. */
+    private boolean awaitsLeader() {
         return host.peers().wasCutOff() && replica.leader() != 0 && replica.leader() != host.self() && !resigned
                 && !dismissed;
     }
@@ -138,7 +146,7 @@ final class ElectionTimer {
             replica.observer.changed();
         }
         Message.VoteRequest voteRequest = deferred;
-        if (!now && voteRequest != null && !awaitsLeader()) {
+        if (voteRequest != null && !standsByLeader()) {
             deferred = null;
             if (host.now() - deferredAt < host.timing().retry()) {
                 Voter.onVoteRequest(replica, voteRequest);

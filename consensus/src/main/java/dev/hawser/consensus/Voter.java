@@ -41,7 +41,7 @@ final class Voter {
                         replica.hardState().withVote(replica.hardState().proof(), ballot.candidate()));
                 host.afterSync(() -> sign(replica, ballot, incarnation, grant));
             }
-        } else if (follower.isLed() || follower.electionTimer.awaitsLeader()) {
+        } else if (follower.electionTimer.standsByLeader()) {
             follower.electionTimer.defer(voteRequest);
         } else {
             follower.electionTimer.backed();

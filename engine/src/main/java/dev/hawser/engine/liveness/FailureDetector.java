@@ -54,6 +54,7 @@ public final class FailureDetector {
     private volatile Heartbeat own;
     private volatile long viewedAwakeAt;
     private volatile long directoryVersion;
+    private BitSet late = new BitSet();
     private long viewedAt;
     private long heartbeatsStaleUntil;
     private long cutOffUntil;
@@ -201,6 +202,7 @@ public final class FailureDetector {
         }
         anyOverdue = recent.stream().anyMatch(last -> awake - last.awakeAt > patience(last) * 3 / 4);
         noteStaleness(recent);
+        noteLateness(awake, affected);
         // Peers that fall silent together are given up a heartbeat apart, so the last must not pass for company.
         if (recent.stream().anyMatch(last -> last.heartbeat.hearsYou() && awake - last.awakeAt < patience(last) / 2)) {
             hadPeers = true;
@@ -210,7 +212,7 @@ public final class FailureDetector {
         List<Heartbeat> heartbeats = recent.stream().map(Heard::heartbeat).toList();
         clientAccess.review(heartbeats);
         Condition condition = selfCheck.check(vitals, paused, () -> usualRoundTrip(recent),
-                clientAccess.isUnreachable(), heartbeats.stream().map(Heartbeat::condition).toList());
+                clientAccess.isUnreachable(), wasCutOff(), heartbeats.stream().map(Heartbeat::condition).toList());
         Heartbeat said = new Heartbeat(boot, condition, leadersWanted, true, ProbeResult.NONE, 0, 0, 0, null,
                 mayBeStale() ? Heartbeat.UNREACHABLE_HOPS : hops, led);
         if (stir(next, affected) || !Heartbeat.sayTheSame(own, said)) {
@@ -222,6 +224,22 @@ public final class FailureDetector {
         congestion = condition.congested() || !peers(peer -> peer.condition().congested()).isEmpty();
         anyDiskFull = condition.diskFull() || !peers(peer -> peer.condition().diskFull()).isEmpty();
         swamped = !led.isEmpty() && writesPileUp(vitals.syncWait());
+    }
+
+    private void noteLateness(long awake, Affected affected) {
+        BitSet next = new BitSet();
+        heard.forEach((node, last) -> {
+            next.set(node, awake - last.awakeAt >= patience(last) / 2);
+            if (next.get(node) != late.get(node)) {
+                last.heartbeat.led().stream().forEach(bit -> affected.markDue(Shards.ofOrdinal(bit)));
+            }
+        });
+        late = next;
+    }
+
+    /** Whether a peer has been silent for half as long as it is waited for. */
+    public boolean isLate(int node) {
+        return late.get(node);
     }
 
     /** Trust expires by the ordinary clock, so it must not be renewed on a heartbeat that pauses have kept recent. */

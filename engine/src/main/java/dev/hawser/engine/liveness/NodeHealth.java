@@ -22,7 +22,7 @@ public enum NodeHealth {
     PAUSES(Standing.SLOW, "its process keeps being paused"), //
     BUSY(Standing.BUSY, "its cores have less time to spare than its peers'"), //
     BEHIND(Standing.ABLE, "work is queueing, or its timers run late"), //
-    STARTING(Standing.ABLE, "it has just started"), //
+    STARTING(Standing.ABLE, "it has just started, or was cut off"), //
     WELL(Standing.ABLE, "");
 
     static final List<NodeHealth> ALL = List.of(values());

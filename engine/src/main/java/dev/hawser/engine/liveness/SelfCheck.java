@@ -36,6 +36,7 @@ public final class SelfCheck {
     private final Pauses pauses;
     private final Delays syncs = new Delays();
     private final Delays latenesses = new Delays();
+    private long settledAt;
     private long checkedAt;
     private long sampledAt;
     private long keptUpAt;
@@ -53,6 +54,7 @@ public final class SelfCheck {
         harmless = Math.max(timeouts.failure() / 60, 8 * 1000 * loop.settings.maxLingerMicros());
         backoff = new Backoff(timeouts.shortestBackoff(), startedAt);
         pauses = new Pauses(timeouts.failure());
+        settledAt = startedAt + timeouts.shortestBackoff();
         checkedAt = startedAt;
         sampledAt = startedAt;
         keptUpAt = startedAt;
@@ -66,8 +68,10 @@ public final class SelfCheck {
      * @param usualRoundTrip gives that of the median link
      */
     Condition check(Vitals vitals, long paused, LongSupplier usualRoundTrip, boolean portUnreachable,
-            List<Condition> peers) {
+            boolean cutOff, List<Condition> peers) {
         long now = loop.now();
+        // Links return one by one, and a shard that is handed back before most have finds no majority.
+        settledAt = cutOff ? now + timeouts.stragglers() : settledAt;
         measure(vitals, paused, usualRoundTrip, peers);
         // A pause is noticed only after its first 10 to 30 ms. Shorter ones come in runs on a machine that is well.
         long habitual = 2 * pauses.add(paused, now);
@@ -84,7 +88,7 @@ public final class SelfCheck {
             health = NodeHealth.DISK_STUCK;
         } else if (disk == Store.Health.FULL) {
             health = NodeHealth.DISK_FULL;
-        } else if (health == NodeHealth.WELL && now - startedAt < timeouts.shortestBackoff()) {
+        } else if (health == NodeHealth.WELL && now - settledAt < 0) {
             health = NodeHealth.STARTING;
         } else if (health == NodeHealth.WELL && (congested || isLate(lateness, peers))) {
             health = NodeHealth.BEHIND;

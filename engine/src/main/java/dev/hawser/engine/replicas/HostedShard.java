@@ -185,8 +185,14 @@ public final class HostedShard implements Observer {
         audit.afterwards(request);
     }
 
+    /**
+     * A leader that is late is not named, so appends wait here for its return or its successor. Callers that have given it
+     * up would otherwise ask again and again, just when the members need their cores for elections.
+     */
     private int otherLeader() {
-        return replica.isLed() && !replica.leads() ? replica.leader() : 0;
+        return replica.isLed() && !replica.leads() && !set.failureDetector.isLate(replica.leader())
+                ? replica.leader()
+                : 0;
     }
 
     boolean tick() {

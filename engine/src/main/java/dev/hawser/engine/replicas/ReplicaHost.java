@@ -329,6 +329,11 @@ public final class ReplicaHost implements Host, Peers {
     }
 
     @Override
+    public boolean isLate(int node) {
+        return failureDetector.isLate(node);
+    }
+
+    @Override
     public boolean diskFull(int node) {
         return failureDetector.diskFull(node);
     }
