@@ -352,6 +352,11 @@ public final class FailureDetector {
         return heartbeat == null ? Double.NaN : heartbeat.condition().room();
     }
 
+    /** Whether this node's cores are full and it is falling behind. It then has no room, whatever the average was. */
+    public boolean isOverrun() {
+        return selfCheck.isOverrun();
+    }
+
     /** Corrects this node's average room for a change of load that it has yet to show. */
     public void expectRoom(double change) {
         selfCheck.expectRoom(change);

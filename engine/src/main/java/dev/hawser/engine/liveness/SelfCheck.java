@@ -23,6 +23,8 @@ public final class SelfCheck {
     public static final double TIGHT_ROOM = 0.25;
     /** How far a node's room must be below its peers' usual one for it to be busy. */
     public static final double BUSY_MARGIN = 0.12;
+    /** A reading of a fifth of a second is no finer than this. */
+    private static final double NO_IDLE = 0.06;
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
     private static final int DISK_DISCOUNT = 10;
@@ -45,6 +47,8 @@ public final class SelfCheck {
     private long syncDelay;
     private long diskStill;
     private double room;
+    private long lastLate;
+    private boolean overrun;
     private NodeHealth previous = NodeHealth.STARTING;
 
     SelfCheck(Loop loop) {
@@ -107,6 +111,12 @@ public final class SelfCheck {
         // The cores are idle while the process is paused, which says nothing of its room.
         room += (load.idle() - load.stolen() - room)
                 * Math.min(1, (Math.max(0, elapsed - paused) + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
+        // One late tick is a collection, and full cores may only be compiling. With both, and twice, a queue is growing.
+        overrun = load.idle() < NO_IDLE && Math.min(lastLate, vitals.late()) > timeouts.harmlessPause();
+        lastLate = vitals.late();
+        if (overrun) {
+            room = Math.min(room, -load.stolen());
+        }
         // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
         boolean shared = vitals.diskStill() < timeouts.sharedStall()
                 && 2 * peers.stream().filter(Condition::diskWaiting).count() >= Math.max(1, peers.size());
@@ -116,6 +126,10 @@ public final class SelfCheck {
             roundTrip = usualRoundTrip.getAsLong();
             syncDelay = syncs.add(vitals.syncWait()) / DISK_DISCOUNT;
         }
+    }
+
+    boolean isOverrun() {
+        return overrun;
     }
 
     void expectRoom(double change) {

@@ -100,7 +100,7 @@ public final class Balancer {
         List<HostedShard> led = shards.led().stream().mapToObj(bit -> shards.get(Shards.ofOrdinal(bit)))
                 .filter(Objects::nonNull).sorted(Comparator.comparingDouble(shard -> -rooms.rate(shard.id))).toList();
         rooms.newPlan();
-        boolean balancing = loop.now() - balanceAt >= 0;
+        boolean balancing = loop.now() - balanceAt >= 0 || view.isOverrun();
         if (balancing) {
             // Nodes that went by the same news at the same moment would all give to one peer.
             balanceAt = loop.now() + loop.timeouts.news() + loop.platform.random().nextLong(loop.timeouts.failure());
@@ -171,7 +171,11 @@ public final class Balancer {
         double usual = SelfCheck.usualRoom(
                 members.stream().filter(node -> node != loop.self() && view.healthy(node)).mapToDouble(rooms::of));
         // The verdict outlasts its cause, so it is no reason by itself.
-        if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN) || !rooms.isWorthMoving(shard.id)) {
+        if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN)) {
+            return null;
+        }
+        // A light shard is no relief, but on a node that is overrun its own appends would wait.
+        if (!rooms.isWorthMoving(shard.id) && !view.isOverrun()) {
             return null;
         }
         double needed = Math.max(usual, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2);

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Leading is spread by room. Each machine's readings are noisy, and follow the shards that it leads. */
 class BalanceTest {
@@ -103,6 +105,25 @@ class BalanceTest {
             boxes.idle.put(s.a, 0.6);
             boxes.load(30);
             assertEquals(atHome, s.nodes.stream().map(boxes::led).toList());
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2, true", "0, 1, false", "0.5, 2, false"})
+    void aNodeWhoseCoresAreFullAndWhoseTimersRunLateShedsAtOnce(double idle, int lateTicks, boolean sheds) {
+        play(boxes -> {
+            Stage s = boxes.s;
+            boxes.load(10);
+            long before = boxes.led(s.a);
+            s.a.reportLoad(() -> new MachineLoad(CORES, idle, 0.2));
+            for (int i = 0; i < lateTicks; i++) {
+                s.a.boot().pause(true);
+                s.run(100 * MILLI);
+                s.a.boot().pause(false);
+                s.run(MILLI);
+            }
+            s.run(200 * MILLI);
+            assertEquals(sheds ? 0 : before, boxes.led(s.a));
         });
     }
 

@@ -18,6 +18,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Landmark;
 import dev.hawser.sim.world.Machine;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +173,39 @@ class HealthTest {
             long before = terms(s);
             pause(s, s.a, 470 * MILLI);
             assertEquals(before, terms(s));
+        });
+    }
+
+    @Test
+    void anAppendWaitsAtAMemberWhileTheLeaderIsLate() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            s.a.boot().pause(true);
+            s.run(260 * MILLI);
+            assertInstanceOf(Reply.Appended.class, s.ask(s.b, s.newAppend()));
+        });
+    }
+
+    @Test
+    void aLeaderThatIsCutOffByDegreesIsReplacedOnceAMajorityFindsItLate() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            s.network.silence(List.of(s.a), List.of(s.b));
+            s.run(300 * MILLI);
+            s.network.silence(List.of(s.a), s.allBut(s.a));
+            s.within(295 * MILLI, "B stands", () -> s.replica(s.b).term() > s.replica(s.a).term());
+        });
+    }
+
+    @Test
+    void aNodeThatWasCutOffTakesNoShardUntilItsLinksHaveHadTimeToReturn() {
+        Stage.play(s -> {
+            s.run(5 * SECOND);
+            s.isolate(s.a);
+            s.run(5 * SECOND);
+            s.network.heal();
+            s.never(3 * SECOND, "A leads", () -> s.anyLeads(s.a));
+            s.within(3 * SECOND, "A leads again", () -> s.anyLeads(s.a));
         });
     }
 
