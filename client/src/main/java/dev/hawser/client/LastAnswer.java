@@ -11,6 +11,7 @@ final class LastAnswer {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private volatile long at;
+    private volatile boolean silent;
 
     LastAnswer(long now) {
         at = now;
@@ -19,7 +20,17 @@ final class LastAnswer {
     void note(long now) {
         if (now - at > STEP_NANOS) {
             at = now;
+            silent = false;
         }
+    }
+
+    /** One thread has waited its whole time, which spares each of the others doing so when it next has a call. */
+    void foundSilent() {
+        silent = true;
+    }
+
+    boolean wasFoundSilent() {
+        return silent;
     }
 
     long millisAgo(long now) {

@@ -232,11 +232,18 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         if (quietMillis >= GIVE_UP_MILLIS) {
             close("has not answered for " + GIVE_UP_MILLIS + " ms");
-        } else if (silentMillis >= SILENT_MILLIS + slackMillis() && trouble == null) {
+        } else if (silentMillis >= patienceMillis(open != null) && trouble == null) {
+            if (open != null && lastAnswer.millisAgo(io.nanos()) >= SILENT_MILLIS) {
+                lastAnswer.foundSilent();
+            }
             trouble = "is not answering";
             rerouteAwaiting();
             List.copyOf(unanswered.values()).forEach(call -> observer.overdue(this, call));
         }
+    }
+
+    private long patienceMillis(boolean connected) {
+        return connected && lastAnswer.wasFoundSilent() ? PING_MILLIS : SILENT_MILLIS + slackMillis();
     }
 
     /**
@@ -300,6 +307,9 @@ final class NodeChannel implements NodeConnection.Listener {
             long until = io.nanos()
                     + TimeUnit.MILLISECONDS.toNanos((long) LATENESS_MEMORY * (quietMillis - 2 * PING_MILLIS));
             lateUntil = until - lateUntil > 0 ? until : lateUntil;
+        }
+        if (trouble != null) {
+            lastAnswer.note(io.nanos());
         }
         quietMillis = 0;
         trouble = null;
