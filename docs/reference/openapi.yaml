@@ -268,6 +268,29 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/import:
+    post:
+      operationId: importEvents
+      summary: Store JSON Lines, each stream's in order. It is not atomic, and can be sent again.
+      parameters:
+        - $ref: '#/components/parameters/ignore'
+      requestBody:
+        content:
+          application/jsonl:
+            schema: {type: string, description: 'One event a line, with its tenant, stream and id.'}
+      responses:
+        '200':
+          description: Every line is stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, written, skipped]
+                properties:
+                  events: {type: integer}
+                  written: {type: integer}
+                  skipped: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tenants:
     post:
       operationId: createTenant
@@ -442,6 +465,7 @@ components:
     name: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     from: {name: from, in: query, description: The first version to return. Backward from 0 is an empty page., schema: {$ref: '#/components/schemas/Version'}}
     limit: {name: limit, in: query, description: More than 1000 counts as 1000., schema: {type: integer, minimum: 1, default: 100}}
+    ignore: {name: ignore, in: query, description: 'Other fields that the lines have, separated by commas.', schema: {type: string}}
     prefix: {name: prefix, in: query, description: Only the names that start with this., schema: {type: string}}
     after: {name: after, in: query, description: Only the names after this one., schema: {type: string}}
     direction: {name: direction, in: query, schema: {type: string, enum: [forward, backward], default: forward}}
@@ -457,7 +481,7 @@ components:
     lastEventId: {name: Last-Event-ID, in: header, description: 'For server-sent events, replaces cursor.', schema: {type: string}}
   responses:
     Problem:
-      description: A refusal. Only 504 may have written anything.
+      description: A refusal. Only 504, or one that names a line, may have written anything.
       content:
         application/problem+json:
           schema: {$ref: '#/components/schemas/Problem'}
@@ -635,3 +659,4 @@ components:
                  outcome_unknown]
         detail: {type: string}
         current_version: {$ref: '#/components/schemas/Version'}
+        line: {type: integer, description: The line at which an import stopped.}

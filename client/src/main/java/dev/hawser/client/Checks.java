@@ -63,7 +63,7 @@ final class Checks {
     }
 
     /** Checked here, as HTTP and the command do, because a node does not parse what comes to its client port. */
-    private static @Nullable String jsonProblem(List<Event> events) {
+    static @Nullable String jsonProblem(List<Event> events) {
         for (Event event : events) {
             String problem = event.json() ? JsonText.problem(event.data()) : null;
             if (problem != null) {

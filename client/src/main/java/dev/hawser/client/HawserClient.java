@@ -241,7 +241,12 @@ public final class HawserClient implements AutoCloseable {
 
     /** The cheapest form. {@code onReply} runs exactly once: on an I/O thread, or here if the request is refused. */
     public void send(Request request, Consumer<Reply> onReply) {
-        ioThreads.send(request, node, timeoutNanos, onReply);
+        ioThreads.send(request, false, node, timeoutNanos, onReply);
+    }
+
+    /** For an append whose JSON has been checked. */
+    void sendParsed(Request request, Consumer<Reply> onReply) {
+        ioThreads.send(request, true, node, timeoutNanos, onReply);
     }
 
     /** Fails the calls in progress, ends the followers and closes the connections, for every view of this client. */

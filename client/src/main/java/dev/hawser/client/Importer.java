@@ -16,6 +16,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +73,8 @@ public final class Importer {
         }
     }
 
-    private final HawserClient client;
+    private final BiConsumer<Request, Consumer<Reply>> sender;
+    private final String key;
     private final long patienceNanos;
     private final Map<Name, Lane> lanes = new HashMap<>();
     private final ArrayDeque<Lane> ready = new ArrayDeque<>();
@@ -87,7 +90,13 @@ public final class Importer {
 
     /** @param patience how long to go on trying while nothing can be stored, as in an outage */
     public Importer(HawserClient client, Duration patience) {
-        this.client = client;
+        this(client::sendParsed, client.key(), patience);
+    }
+
+    /** For a server, which has its own way to the shards. */
+    public Importer(BiConsumer<Request, Consumer<Reply>> sender, String key, Duration patience) {
+        this.sender = sender;
+        this.key = key;
         patienceNanos = patience.toNanos();
     }
 
@@ -112,6 +121,16 @@ public final class Importer {
      * @param number names the event in a refusal, as a line number does. It must rise.
      */
     public void add(long number, String tenant, String stream, Event event) throws InterruptedException {
+        String problem = Checks.jsonProblem(List.of(event));
+        if (problem == null) {
+            addParsed(number, tenant, stream, event);
+        } else {
+            stopAt(number, Reply.Failure.of(ErrorCode.BAD_REQUEST, problem));
+        }
+    }
+
+    /** As {@link #add}, for a caller that has itself parsed the event's JSON. */
+    public void addParsed(long number, String tenant, String stream, Event event) throws InterruptedException {
         lanes.computeIfAbsent(new Name(tenant, stream), name -> {
             ready.add(new Lane(name));
             return ready.getLast();
@@ -130,6 +149,12 @@ public final class Importer {
         if (refused != null) {
             finish();
         }
+    }
+
+    /** Stores what was added, and throws {@link RefusedException}: this one, unless an earlier event is refused too. */
+    public void stopAt(long number, Reply.Failure failure) throws InterruptedException {
+        refuse(number, failure);
+        finish();
     }
 
     /**
@@ -156,7 +181,7 @@ public final class Importer {
             if (!events.isEmpty()) {
                 long bytes = APPEND_OVERHEAD_BYTES + events.stream().mapToLong(Importer::weight).sum();
                 sentBytes += bytes;
-                client.send(new Request.Append(client.key(), lane.name.tenant, lane.name.stream,
+                sender.accept(new Request.Append(key, lane.name.tenant, lane.name.stream,
                         Request.Append.ANY_VERSION, events),
                         reply -> deliver(new Answer(lane, events.size(), bytes, reply)));
             }
@@ -218,8 +243,14 @@ public final class Importer {
         } else if (events > 1) {
             // Halving finds the event at fault. It also parts an event from its own repeat, which is then skipped.
             lane.mostEvents = events / 2;
-        } else if (refused == null || lane.waiting.element().number < refused.number) {
-            refused = new RefusedException(lane.waiting.element().number, failure);
+        } else {
+            refuse(lane.waiting.element().number, failure);
+        }
+    }
+
+    private void refuse(long number, Reply.Failure failure) {
+        if (refused == null || number < refused.number) {
+            refused = new RefusedException(number, failure);
         }
     }
 }

@@ -61,8 +61,8 @@ final class IoThreadGroup {
         return proven == null ? null : proven.map;
     }
 
-    void send(Request request, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
-        Reply.Failure refusal = Checks.refusal(request, local != null);
+    void send(Request request, boolean parsed, int pinned, long timeoutNanos, Consumer<Reply> onReply) {
+        Reply.Failure refusal = Checks.refusal(request, parsed || local != null);
         if (refusal != null) {
             onReply.accept(refusal);
             return;

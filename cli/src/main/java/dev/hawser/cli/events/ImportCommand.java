@@ -1,7 +1,6 @@
 package dev.hawser.cli.events;
 
 import dev.hawser.admin.Names;
-import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -11,16 +10,16 @@ import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.Importer;
 import dev.hawser.client.OutcomeUnknownException;
-import dev.hawser.client.text.NotText;
-import dev.hawser.node.http.EventLine;
+import dev.hawser.node.http.EventLines;
+import dev.hawser.node.http.Lines;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,14 +51,17 @@ public final class ImportCommand extends HawserCommand {
         if (Files.isDirectory(file)) {
             throw CliException.usage(file + " is a folder; import takes a file");
         }
-        EventLine.Parser parser = new EventLine.Parser(ignored);
         try (InputStream in = isPiped() ? terminal().in() : Files.newInputStream(file)) {
+            Lines lines = new Lines(in);
+            EventLines events = new EventLines(lines, ignored, "--ignore", ForkJoinPool.commonPool());
             if (check) {
-                check(new Lines(in), parser);
-            } else {
-                try (HawserClient client = connect(Duration.ofSeconds(Math.min(timeout, 10)))) {
-                    load(new Lines(in), parser, new Importer(client, patience));
-                }
+                check(events);
+                return;
+            }
+            try (HawserClient client = connect(Duration.ofSeconds(Math.min(timeout, 10)))) {
+                Importer importer = new Importer(client, patience);
+                importer.onProgress(new ImportProgress(terminal(), importer, lines, isPiped() ? 0 : Files.size(file)));
+                load(events, importer);
             }
         }
     }
@@ -68,23 +70,12 @@ public final class ImportCommand extends HawserCommand {
         return file.toString().equals("-");
     }
 
-    private void load(Lines lines, EventLine.Parser parser, Importer importer)
-            throws IOException, InterruptedException {
-        importer.onProgress(new ImportProgress(terminal(), importer, lines, isPiped() ? 0 : Files.size(file)));
+    private void load(EventLines lines, Importer importer) throws IOException, InterruptedException {
         try {
-            for (byte[] bytes = lines.next(); bytes != null; bytes = lines.next()) {
-                EventLine line;
-                try {
-                    line = parse(parser, bytes);
-                } catch (IllegalArgumentException bad) {
-                    importer.finish();
-                    throw stopped(lines.number(), ErrorCode.BAD_REQUEST, String.valueOf(bad.getMessage()));
-                }
-                importer.add(lines.number(), line.tenant(), line.stream(), line.event());
-            }
-            importer.finish();
+            lines.store(importer);
         } catch (Importer.RefusedException refusal) {
-            throw stopped(refusal.number(), refusal.failure().code(), refusal.failure().message());
+            throw CliException.of(refusal.failure().code(),
+                    inFile() + EventLines.explain(refusal) + "Put that right, and run the command again");
         } catch (OutcomeUnknownException stuck) {
             throw CliException.unknown("nothing could be stored for " + timeout + " s: " + stuck.getMessage()
                     + ". Run the command again, which skips what is stored");
@@ -94,69 +85,40 @@ public final class ImportCommand extends HawserCommand {
                 + ": " + importer.written() + " written, " + importer.skipped() + " already there.");
     }
 
-    private CliException stopped(long line, ErrorCode code, String cause) {
-        return CliException.of(code, place(line) + cause + ". "
-                + (line == 1 ? "" : "All lines before it are stored. ") + "Put that right, and run the command again");
+    private String inFile() {
+        return isPiped() ? "" : file + ", ";
     }
 
-    private String place(long line) {
-        return (isPiped() ? "" : file + ", ") + "line " + line + ": ";
-    }
-
-    private void check(Lines lines, EventLine.Parser parser) throws IOException {
+    private void check(EventLines lines) throws IOException {
         long events = 0;
         long bad = 0;
-        for (byte[] bytes; bad < MOST_NAMED && (bytes = lines.next()) != null;) {
-            String problem = problem(parser, bytes);
+        long last = 0;
+        for (EventLines.Line line; bad < MOST_NAMED && (line = lines.next()) != null;) {
+            last = line.number();
+            String problem = problem(line);
             if (problem == null) {
                 events++;
             } else {
                 bad++;
-                terminal().note(Terminal.printable(place(lines.number()) + problem));
+                terminal().note(Terminal.printable(inFile() + "line " + last + ": " + problem));
                 exitFailed();
-                if (bytes.length > Lines.LONGEST_BYTES || (events == 0 && NotText.problem(bytes) != null)) {
+                if (line instanceof EventLines.Bad fatal && fatal.endsFile()) {
                     break;
                 }
             }
         }
-        print(new Checked(events, bad), Names.count(events, "event") + " and " + Names.count(bad, "bad line")
-                + " through line " + lines.number() + ".");
+        print(new Checked(events, bad),
+                Names.count(events, "event") + " and " + Names.count(bad, "bad line") + " through line " + last + ".");
     }
 
-    private static @Nullable String problem(EventLine.Parser parser, byte[] bytes) {
-        try {
-            EventLine line = parse(parser, bytes);
-            Reply.Failure refusal = Limits.check(
-                    new Request.Append("", line.tenant(), line.stream(), Request.Append.ANY_VERSION,
-                            List.of(line.event())));
-            return refusal != null ? refusal.message() : Limits.nameProblem("tenant name", line.tenant());
-        } catch (IllegalArgumentException bad) {
-            return bad.getMessage();
-        }
-    }
-
-    private static EventLine parse(EventLine.Parser parser, byte[] line) {
-        try {
-            if (line.length > Lines.LONGEST_BYTES) {
-                throw new IllegalArgumentException("the line is longer than " + Lines.LONGEST_BYTES + " bytes");
+    private static @Nullable String problem(EventLines.Line line) {
+        return switch (line) {
+            case EventLines.Bad bad -> bad.cause();
+            case EventLines.Good good -> {
+                Reply.Failure refusal = Limits.check(new Request.Append("", good.tenant(), good.stream(),
+                        Request.Append.ANY_VERSION, List.of(good.event())));
+                yield refusal != null ? refusal.message() : Limits.nameProblem("tenant name", good.tenant());
             }
-            return parser.parse(line);
-        } catch (IllegalArgumentException bad) {
-            throw new IllegalArgumentException(advised(String.valueOf(bad.getMessage()), line), bad);
-        }
-    }
-
-    /** Names the cause where the whole file is in another shape. */
-    private static String advised(String cause, byte[] line) {
-        String text = new String(line, StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
-        if (text.startsWith("[")) {
-            return "this is a JSON array, not one object a line; `jq -c '.[]'` converts it";
-        }
-        if (text.equals("{")) {
-            return "an object goes on over several lines; `jq -c .` puts each on one";
-        }
-        return cause.contains("unknown field")
-                ? cause + "; move it into metadata, or leave it out with --ignore"
-                : cause;
+        };
     }
 }

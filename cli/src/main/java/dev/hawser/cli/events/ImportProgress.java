@@ -2,6 +2,7 @@ package dev.hawser.cli.events;
 
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.Importer;
+import dev.hawser.node.http.Lines;
 import java.util.concurrent.TimeUnit;
 
 /** Says how far an import is: in place on a screen, and otherwise as a line now and then, for a log. */

@@ -56,6 +56,7 @@ final class HttpApi {
                 .add("GET", STREAM + "/events", streams::read)
                 .add("GET", STREAM + "/receipt", streams::receipt)
                 .add("GET", TENANT + "/streams", streams::list)
+                .add("POST", "/v1/import", new ImportEndpoint(backend))
                 .add("GET", STREAM + "/feed", feeds::ofStream)
                 .add("GET", TENANT + "/feed", feeds::ofTenant)
                 .add("GET", "/v1/feed", feeds::ofAllTenants)

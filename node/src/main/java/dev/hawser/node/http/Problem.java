@@ -14,7 +14,7 @@ final class Problem extends RuntimeException {
     private final String code;
     private final String detail;
     private final Map<String, String> headers = new HashMap<>();
-    private long currentVersion = -1;
+    private final Map<String, Long> numbers = new HashMap<>();
 
     Problem(int status, String code, String detail) {
         super(detail, null, false, false);
@@ -35,10 +35,9 @@ final class Problem extends RuntimeException {
 
     static Problem of(Reply.Failure failure) {
         Problem problem = of(failure.code(), failure.message());
-        if (failure.code() == ErrorCode.VERSION_CONFLICT) {
-            problem.currentVersion = failure.version();
-        }
-        return problem;
+        return failure.code() == ErrorCode.VERSION_CONFLICT && failure.version() >= 0
+                ? problem.withNumber("current_version", failure.version())
+                : problem;
     }
 
     static Problem badRequest(String detail) {
@@ -79,14 +78,19 @@ final class Problem extends RuntimeException {
         return this;
     }
 
+    Problem withNumber(String field, long value) {
+        numbers.put(field, value);
+        return this;
+    }
+
     Response response() {
         byte[] body = JsonWriting.object(256, json -> {
             json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
             json.writeNumberField("status", status);
             json.writeStringField("code", code);
             json.writeStringField("detail", detail);
-            if (currentVersion >= 0) {
-                json.writeNumberField("current_version", currentVersion);
+            for (Map.Entry<String, Long> number : numbers.entrySet()) {
+                json.writeNumberField(number.getKey(), number.getValue());
             }
         });
         return new Response(status, "application/problem+json", body, headers);

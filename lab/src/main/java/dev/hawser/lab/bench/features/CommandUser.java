@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Group;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,17 +52,32 @@ record CommandUser(List<String> launcher, Path profile, Path output) implements 
     }
 
     @Override
+    public String end(FeedScope scope) throws IOException, InterruptedException {
+        return Printed.afterEvents(run("read " + words(scope) + " --start end")).required("cursor").asText();
+    }
+
+    @Override
+    public Delivery work(Group group, int count) throws IOException, InterruptedException {
+        return lines(words(group.scope()) + (group.scope().tenant() == null ? " " + group.tenant() : "") + " --group "
+                + group.name(), count);
+    }
+
+    @Override
     public Subscription follow(String tenant) throws IOException {
         Process process = start("read " + tenant + " --follow");
-        return new EventLines(process.getInputStream(), "", process::destroy);
+        return new FollowedLines(process.getInputStream(), "", process::destroy);
     }
 
     @Override
     public Delivery catchUp(String tenant, int count) throws IOException, InterruptedException {
-        finish(command("read " + tenant + " --follow --limit " + count).redirectOutput(output.toFile()).start());
+        return lines(tenant + " --follow --limit " + count, count);
+    }
+
+    private Delivery lines(String words, int count) throws IOException, InterruptedException {
+        finish(command("read " + words).redirectOutput(output.toFile()).start());
         return () -> {
             try (InputStream in = Files.newInputStream(output)) {
-                return new EventLines(in, "", in).take(count).decode();
+                return new FollowedLines(in, "", in).take(count).decode();
             }
         };
     }
@@ -111,8 +128,9 @@ record CommandUser(List<String> launcher, Path profile, Path output) implements 
     }
 
     private static String words(FeedScope scope) {
-        return scope.tenant() == null
+        String feed = scope.tenant() == null
                 ? "--all-tenants"
                 : scope.tenant() + (scope.stream() == null ? "" : " " + scope.stream());
+        return feed + scope.types().stream().map(type -> " --type " + type).collect(Collectors.joining());
     }
 }

@@ -81,6 +81,18 @@ final class Features {
         deliver("All-tenant feed", few, user -> user.feed(FeedScope.ofAllTenants(), beforeFew));
         deliver("All-tenant feed", deep.and(wide).and(few), user -> user.feed(FeedScope.ofAllTenants(), start));
         deliver("Follow", wide, user -> user.catchUp(wide.tenant(), many));
+        Consumers consumers = new Consumers(java, http, command, timings);
+        for (Written tenant : List.of(few, wide)) {
+            FeedScope scope = FeedScope.ofTenant(tenant.tenant());
+            consumers.group(row("Group", tenant), scope, Feeds.of(admin.client()).beginning(scope), tenant);
+            consumers.filter(row("One type in 100", tenant), tenant);
+            consumers.upkeep("%,d events behind".formatted(tenant.events().size()), tenant);
+        }
+        consumers.group(row("All-tenant group", few), FeedScope.ofAllTenants(), beforeFew, few);
+        Written all = deep.and(wide).and(few);
+        consumers.group(row("All-tenant group", all), FeedScope.ofAllTenants(), start, all);
+        consumers.end(new Row("Start at the end", "1 shard", 0), FeedScope.ofTenant(deep.tenant()));
+        consumers.end(new Row("Start at the end", "%,d shards".formatted(shards), 0), FeedScope.ofAllTenants());
         // What follows writes, so it comes after the feeds of all tenants.
         followLive();
         positions(deep);
@@ -90,7 +102,8 @@ final class Features {
         for (Written tenant : List.of(few, wide)) {
             export(tenant, scratch.resolve(tenant.tenant()));
         }
-        new Onboarding(admin.client(), http, command, timings, scratch).timeAll(many, Math.min(WIDE_SHARDS, shards));
+        new Onboarding(admin.client(), http, command, timings, scratch).timeAll(many, eventBytes,
+                Math.min(WIDE_SHARDS, shards));
         status();
     }
 
@@ -194,6 +207,8 @@ final class Features {
     private void status() throws IOException, InterruptedException {
         int nodes = admin.directory().topology().members().size();
         String size = "%,d nodes, %,d shards".formatted(nodes, shards);
+        timings.time(new Row("Find the nodes", size, 0), http.name(),
+                () -> says(http.get("/v1/nodes"), fields -> fields.path("nodes").size() == nodes));
         timings.time(new Row("Status", size, 0), http.name(), () -> mentions(http.get("/status"), "Healthy"));
         timings.time(new Row("Status", size, 0), command.name(), () -> says(command.run("status"),
                 fields -> fields.path("shards").size() == shards && fields.path("health").asText().equals("healthy")));

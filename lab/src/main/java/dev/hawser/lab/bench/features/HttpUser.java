@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Group;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Proxy;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,8 @@ record HttpUser(SSLSocketFactory sockets, String address, String key) implements
         List<byte[]> pages = new ArrayList<>();
         String from = Objects.requireNonNullElse(cursor, "");
         for (boolean more = true; more;) {
-            pages.add(get(feedPath(scope) + FULL_PAGE + "&cursor=" + from));
+            pages.add(get(feedPath(scope) + FULL_PAGE + "&cursor=" + from
+                    + scope.types().stream().map(type -> "&type=" + type).collect(Collectors.joining())));
             JsonNode end = Printed.afterEvents(pages.getLast());
             from = end.required("cursor").asText();
             more = end.required("more").asBoolean();
@@ -72,10 +75,34 @@ record HttpUser(SSLSocketFactory sockets, String address, String key) implements
     }
 
     @Override
+    public String end(FeedScope scope) throws IOException {
+        return Printed.afterEvents(get(feedPath(scope) + "?start=end")).required("cursor").asText();
+    }
+
+    @Override
+    public Delivery work(Group group, int count) throws IOException {
+        String path = path(group.tenant(), null) + "/groups/" + group.name();
+        String query = FULL_PAGE + "&all_tenants=" + (group.scope().tenant() == null);
+        List<byte[]> pages = new ArrayList<>();
+        String ticket = "{}";
+        for (int handled = 0; handled < count;) {
+            pages.add(send("POST", path + "/next" + query, ticket));
+            Printed.Batch batch = Printed.batch(pages.getLast());
+            if (batch.events() == 0) {
+                throw new IOException("the group fell silent");
+            }
+            handled += batch.events();
+            ticket = "{\"ticket\":\"" + batch.ticket() + "\"}";
+        }
+        send("POST", path + "/leave" + query, ticket);
+        return () -> Printed.events(pages, "", "");
+    }
+
+    @Override
     public Subscription follow(String tenant) throws IOException {
         HttpsURLConnection request = to(feedPath(FeedScope.ofTenant(tenant)));
         request.setRequestProperty("Accept", "text/event-stream");
-        return new EventLines(request.getInputStream(), "data: ", request::disconnect);
+        return new FollowedLines(request.getInputStream(), "data: ", request::disconnect);
     }
 
     @Override
@@ -97,10 +124,14 @@ record HttpUser(SSLSocketFactory sockets, String address, String key) implements
     }
 
     byte[] send(String method, String path, String json) throws IOException {
+        return send(method, path, json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    byte[] send(String method, String path, byte[] body) throws IOException {
         HttpsURLConnection request = to(path);
         request.setRequestMethod(method);
         request.setDoOutput(true);
-        request.getOutputStream().write(json.getBytes(StandardCharsets.UTF_8));
+        request.getOutputStream().write(body);
         return body(request);
     }
 

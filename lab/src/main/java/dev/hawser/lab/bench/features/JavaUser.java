@@ -10,7 +10,9 @@ import dev.hawser.client.feed.FeedBatch;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.Follower;
+import dev.hawser.client.feed.Group;
 import dev.hawser.client.feed.Positions;
+import dev.hawser.client.feed.Worker;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -61,6 +63,25 @@ record JavaUser(HawserClient client) implements User {
             pages.accept(page.events());
         } while (page.more());
         return page.cursor();
+    }
+
+    @Override
+    public String end(FeedScope scope) {
+        return Feeds.of(client).end(scope);
+    }
+
+    @Override
+    public Delivery work(Group group, int count) throws IOException {
+        List<StoredEvent> events = new ArrayList<>();
+        try (Worker worker = Feeds.of(client).join(group)) {
+            while (events.size() < count) {
+                if (!events.addAll(worker.next(PATIENCE).events())) {
+                    throw new IOException("the group fell silent");
+                }
+            }
+            worker.save();
+        }
+        return () -> events;
     }
 
     @Override

@@ -15,7 +15,10 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.Importer;
 import dev.hawser.client.StreamList;
 import dev.hawser.lab.bench.features.Timings.Row;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +30,8 @@ import java.util.stream.Stream;
 /** What brings a tenant in: a provisioner creates it, its events are imported, its streams are listed, and it is frozen. */
 final class Onboarding {
     private static final int FEW = 10;
-    private static final int EVENT_BYTES = 200;
+    private static final int SOME_STREAMS = 1000;
+    private static final int BODY_BYTES = 2 << 20;
 
     private interface Creation {
         /** Returns the new tenant's key. */
@@ -52,8 +56,8 @@ final class Onboarding {
         this.scratch = scratch;
     }
 
-    /** A large tenant has {@code many} streams. */
-    void timeAll(int many, int shards) throws IOException, InterruptedException {
+    /** A large tenant has {@code many} events, each of {@code bytes}. */
+    void timeAll(int many, int bytes, int shards) throws IOException, InterruptedException {
         Path profile = scratch.resolve("provisioner.profile");
         String key = field(command.run("credential create --provisioner --out", profile), "key");
         Provisioning java = Provisioning.of(client.withKey(key));
@@ -64,9 +68,11 @@ final class Onboarding {
                 tenant -> web.send("POST", "/v1/tenants/" + tenant + "/freeze", ""));
         provision(shell.name(), tenant -> field(shell.run("tenant create " + tenant), "key"),
                 tenant -> shell.run("tenant freeze " + tenant));
-        importAndList(java, FEW, 1);
-        importAndList(java, many, 1);
-        importAndList(java, many, shards);
+        importAndList(java, FEW, bytes, FEW, 1);
+        importAndList(java, many, bytes, Math.min(SOME_STREAMS, many / 2 + 1), shards);
+        importAndList(java, many, bytes, 1, 1);
+        importAndList(java, many, bytes, many, 1);
+        importAndList(java, many, bytes, many, shards);
     }
 
     private void provision(String via, Creation creation, Freezing freezing) throws IOException, InterruptedException {
@@ -84,51 +90,92 @@ final class Onboarding {
         });
     }
 
-    /** Each stream has one event, which is the slower case for an import. */
-    private void importAndList(Provisioning provisioning, int streams, int width)
+    /** Deals the events over the streams. One event to each stream, and all to one, are the slow cases. */
+    private void importAndList(Provisioning provisioning, int events, int bytes, int streams, int width)
             throws IOException, InterruptedException {
-        String size = "%,d streams on %s".formatted(streams, Names.count(width, "shard"));
-        if (Stream.of("Import", "List streams").noneMatch(feature -> timings.wants(new Row(feature, size, 0)))) {
+        String shape = "%s on %s".formatted(streams == 1 ? "1 stream" : "%,d streams".formatted(streams),
+                Names.count(width, "shard"));
+        Row importing = new Row("Import", "%,d events to %s".formatted(events, shape), 0);
+        Row listing = new Row("List streams", shape, 0);
+        boolean lists = streams == events && timings.wants(listing);
+        if (!timings.wants(importing) && !lists) {
             return;
         }
         List<String> names = IntStream.range(0, streams).mapToObj(Written::stream).toList();
-        String data = Written.invoice(EVENT_BYTES).text();
-        String imported = newName();
-        String tenant = newName();
-        provisioning.createTenants(
-                Stream.of(imported, tenant).map(name -> new Provisioning.TenantSpec(name, width, 0)).toList());
-        Path file = Files.write(scratch.resolve("events.jsonl"), names.stream()
-                .map(name -> "{\"tenant\":\"%s\",\"stream\":\"%s\",\"id\":1,\"data\":%s}".formatted(imported, name,
-                        data))
-                .toList());
+        byte[] data = Written.invoice(bytes).data();
+        List<String> tenants = Stream.generate(Onboarding::newName).limit(3).toList();
+        provisioning.createTenants(tenants.stream().map(name -> new Provisioning.TenantSpec(name, width, 0)).toList());
         Timings.Use load = () -> {
             Importer importer = new Importer(client, Duration.ofMinutes(1));
-            for (int i = 0; i < streams; i++) {
-                importer.add(i, tenant, names.get(i), Event.json("1", "", data));
+            for (int i = 0; i < events; i++) {
+                importer.add(i, tenants.get(0), names.get(i % streams), new Event(String.valueOf(i), "", data, true));
             }
             importer.finish();
-            return () -> importer.written() + importer.skipped() == streams;
+            return () -> importer.written() + importer.skipped() == events && holds(tenants.get(0), events);
         };
-        if (timings.wants(new Row("Import", size, 0))) {
-            timings.timeOnce(new Row("Import", size, 0), "Java", load);
+        if (timings.wants(importing)) {
+            timings.timeOnce(importing, "Java", load);
+            List<byte[]> bodies = bodies(tenants.get(1), names, events, data);
+            timings.timeOnce(importing, http.name(), () -> {
+                for (byte[] body : bodies) {
+                    http.send("POST", "/v1/import", body);
+                }
+                return () -> holds(tenants.get(1), events);
+            });
+            bodies.clear();
+            Path file = scratch.resolve("events.jsonl");
+            try (OutputStream out = Files.newOutputStream(file)) {
+                for (byte[] body : bodies(tenants.get(2), names, events, data)) {
+                    out.write(body);
+                }
+            }
+            timings.timeOnce(importing, command.name(), () -> {
+                byte[] printed = command.run("import", file);
+                return () -> field(printed, "events").equals(String.valueOf(events)) && holds(tenants.get(2), events);
+            });
         } else {
             load.run();
         }
-        timings.timeOnce(new Row("Import", size, 0), command.name(), () -> {
-            byte[] printed = command.run("import", file);
-            return () -> field(printed, "events").equals(String.valueOf(streams));
-        });
-        list(new Row("List streams", size, 0), tenant, names.stream().sorted().toList());
+        if (lists) {
+            list(listing, tenants.get(0), names.stream().sorted().toList());
+        }
+    }
+
+    /** JSON Lines, in parts that each fit a request. */
+    private static List<byte[]> bodies(String tenant, List<String> streams, int events, byte[] data) {
+        List<byte[]> bodies = new ArrayList<>();
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        String text = new String(data, StandardCharsets.UTF_8);
+        for (int i = 0; i < events; i++) {
+            byte[] line = ("{\"tenant\":\"" + tenant + "\",\"stream\":\"" + streams.get(i % streams.size())
+                    + "\",\"id\":" + i + ",\"data\":" + text + "}\n").getBytes(StandardCharsets.UTF_8);
+            if (body.size() + line.length > BODY_BYTES) {
+                bodies.add(body.toByteArray());
+                body.reset();
+            }
+            body.writeBytes(line);
+        }
+        bodies.add(body.toByteArray());
+        return bodies;
+    }
+
+    private boolean holds(String tenant, int events) {
+        return heads(tenant).stream().mapToLong(StreamHead::version).sum() == events;
+    }
+
+    private List<StreamHead> heads(String tenant) {
+        List<StreamHead> heads = new ArrayList<>();
+        for (String after = ""; after != null;) {
+            StreamList page = client.streams(tenant, "", after, Limits.PAGE_EVENTS);
+            heads.addAll(page.streams());
+            after = page.next();
+        }
+        return heads;
     }
 
     private void list(Row row, String tenant, List<String> expected) throws IOException, InterruptedException {
         timings.time(row, "Java", () -> {
-            List<StreamHead> heads = new ArrayList<>();
-            for (String after = ""; after != null;) {
-                StreamList page = client.streams(tenant, "", after, Limits.PAGE_EVENTS);
-                heads.addAll(page.streams());
-                after = page.next();
-            }
+            List<StreamHead> heads = heads(tenant);
             return () -> heads.stream().map(StreamHead::name).toList().equals(expected);
         });
         timings.time(row, http.name(), () -> {

@@ -17,6 +17,8 @@ import java.util.Map;
 
 /** Reads the JSON that HTTP and the command have in common. */
 final class Printed {
+    record Batch(int events, String ticket) {}
+
     private Printed() {}
 
     static Reply.Appended appended(byte[] json) throws IOException {
@@ -47,6 +49,17 @@ final class Printed {
             end--;
         }
         return Json.MAPPER.readTree("{" + new String(page, end + 2, page.length - end - 2, StandardCharsets.UTF_8));
+    }
+
+    /** A worker's batch. Its events are counted by a search, since no invoice has a field of that name. */
+    static Batch batch(byte[] page) {
+        String text = new String(page, StandardCharsets.ISO_8859_1);
+        int events = 0;
+        for (int at = text.indexOf("{\"tenant\":"); at >= 0; at = text.indexOf("{\"tenant\":", at + 1)) {
+            events++;
+        }
+        int ticket = text.lastIndexOf("\"ticket\":\"") + "\"ticket\":\"".length();
+        return new Batch(events, text.substring(ticket, text.indexOf('"', ticket)));
     }
 
     private static StoredEvent event(JsonParser parser, byte[] page, String tenant, String stream) throws IOException {

@@ -4,6 +4,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.feed.FeedScope;
+import dev.hawser.client.feed.Group;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ interface User {
 
     /** All that the feed holds after the cursor, in pages. */
     Delivery feed(FeedScope scope, @Nullable String cursor) throws IOException, InterruptedException;
+
+    /** The cursor after all that the feed holds. */
+    String end(FeedScope scope) throws IOException, InterruptedException;
+
+    /** Joins the group, handles this many events, saves and leaves. */
+    Delivery work(Group group, int count) throws IOException, InterruptedException;
 
     Subscription follow(String tenant) throws IOException, InterruptedException;
 

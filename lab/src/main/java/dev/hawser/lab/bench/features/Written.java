@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** Events that were acknowledged, against which a delivery is checked. */
 record Written(List<StoredEvent> events) {
+    /** That of one event in a hundred, from the first. */
+    static final String RARE_TYPE = "Disputed";
     private static final int APPENDS_AT_ONCE = 512;
     private static final int BYTES_AT_ONCE = 1 << 20;
     private static final int DISTINCT_PAYLOADS = 1009;
@@ -35,7 +37,8 @@ record Written(List<StoredEvent> events) {
                 appends.get(i - atOnce).join();
             }
             String stream = stream(i % streams);
-            Event event = new Event(Events.newId(), "Invoiced", payloads.get(i % payloads.size()), true);
+            Event event = new Event(Events.newId(), i % 100 == 0 ? RARE_TYPE : "Invoiced",
+                    payloads.get(i % payloads.size()), true);
             appends.add(client.appendAsync(tenant, stream, List.of(event))
                     .thenApply(done -> new StoredEvent(tenant, stream, done.version(), 0, 0, event)));
         }

@@ -1,19 +1,25 @@
 package dev.hawser.node.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.api.Event;
 import dev.hawser.api.ShardRange;
 import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.Importer;
 import dev.hawser.client.StreamList;
 import dev.hawser.directory.records.Access;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class StreamListTest {
+class ImportAndListTest {
     private static HttpCluster cluster;
 
     @BeforeAll
@@ -38,6 +44,53 @@ class StreamListTest {
     private static void append(String tenant, List<String> streams) {
         streams.stream().map(name -> cluster.nodes.admin().appendAsync(tenant, name, List.of(Events.json("", "1"))))
                 .toList().forEach(CompletableFuture::join);
+    }
+
+    private static String lines(String tenant, int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(n -> "{\"tenant\": \"%s\", \"stream\": \"s%d\", \"id\": %d, \"data\": %d}\n"
+                        .formatted(tenant, n % 3, n, n))
+                .collect(Collectors.joining());
+    }
+
+    private static String stoppedAt(HttpCluster.Answer answer) {
+        return answer.problem() + " at " + answer.text("line");
+    }
+
+    @Test
+    void anImportNamesTheLineThatStopsItAndCanBeSentAgain() {
+        String key = cluster.tenant("moved", 2);
+        cluster.tenant("other", 1);
+        String start = lines("moved", 0, 2500);
+        assertEquals("401 unauthenticated", cluster.post(1, "hawser_unknown", "/v1/import", start).problem());
+        assertEquals("403 forbidden at 1",
+                stoppedAt(cluster.post(1, cluster.key(Access.READ, "moved"), "/v1/import", start)));
+        assertEquals("400 bad_request at 2501", stoppedAt(
+                cluster.post(1, key, "/v1/import", start + "{\"tenant\": 1,\n" + lines("moved", 2501, 4000))));
+        assertEquals("403 forbidden at 2501",
+                stoppedAt(cluster.post(2, key, "/v1/import", start + lines("other", 0, 9))));
+        assertEquals(List.of(), cluster.nodes.admin().streams("other", "", null, 9).streams());
+        assertEquals("409 id_conflict at 2501",
+                stoppedAt(cluster.post(3, key, "/v1/import", start + lines("moved", 7, 8).replace("7}", "0}"))));
+
+        String saved = "\uFEFF"
+                + lines("moved", 0, 4000).replace("\n", "\r\n\r\n").replace("{", "{\"at\": 1, ").strip();
+        assertTrue(cluster.post(1, key, "/v1/import", saved).text("detail").contains("the parameter ignore"));
+        assertEquals("{\"events\":4000,\"written\":1500,\"skipped\":2500}",
+                cluster.post(1, key, "/v1/import?ignore=at,by", saved).body());
+        assertEquals("0", cluster.post(1, key, "/v1/import", "").text("events"));
+        assertEquals(IntStream.range(0, 3000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(), cluster
+                .get(2, key, "/v1/tenants/moved/streams/s0/events?limit=1000").json().findValuesAsText("id"));
+    }
+
+    @Test
+    void anImporterStopsAtAnEventThatIsNotJson() throws InterruptedException {
+        Importer importer = new Importer(cluster.nodes.admin().withKey(cluster.tenant("typed", 1)),
+                Duration.ofMinutes(1));
+        importer.add(1, "typed", "s", Event.json("a", "", "1"));
+        assertEquals(2, assertThrows(Importer.RefusedException.class,
+                () -> importer.add(2, "typed", "s", Event.json("b", "", "{"))).number());
+        assertEquals(List.of(new StreamHead("s", 1)), cluster.nodes.admin().streams("typed", "", null, 9).streams());
     }
 
     @Test

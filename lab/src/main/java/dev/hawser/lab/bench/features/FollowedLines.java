@@ -11,12 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A followed feed in which each event is a line of JSON after a prefix. */
-final class EventLines implements User.Subscription {
+final class FollowedLines implements User.Subscription {
     private final BufferedReader lines;
     private final String prefix;
     private final Closeable source;
 
-    EventLines(InputStream in, String prefix, Closeable source) {
+    FollowedLines(InputStream in, String prefix, Closeable source) {
         // This encoding keeps every byte as it is.
         this.lines = new BufferedReader(new InputStreamReader(in, StandardCharsets.ISO_8859_1), 1 << 16);
         this.prefix = prefix;

@@ -1,4 +1,4 @@
-package dev.hawser.cli.events;
+package dev.hawser.node.http;
 
 import dev.hawser.client.text.ByteOrderMark;
 import java.io.IOException;
@@ -7,28 +7,36 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Splits input at any system's line ends, and passes over blank lines. It holds no more than one line. */
-final class Lines {
+public final class Lines {
     /** The largest event fits, even in base64. */
     static final int LONGEST_BYTES = 2 << 20;
 
     private final InputStream in;
-    private final byte[] buffer = new byte[LONGEST_BYTES + 1];
+    private final byte[] buffer;
     private int start;
     private int end;
     private boolean afterReturn;
     private long number;
     private long bytesRead;
 
-    Lines(InputStream in) {
+    public Lines(InputStream in) {
         this.in = in;
+        buffer = new byte[LONGEST_BYTES + 1];
+    }
+
+    /** Takes the array over. */
+    Lines(byte[] whole) {
+        in = InputStream.nullInputStream();
+        buffer = whole;
+        end = whole.length;
     }
 
     /** Of the last line given, counting from 1. */
-    long number() {
+    public long number() {
         return number;
     }
 
-    long bytesRead() {
+    public long bytesRead() {
         return bytesRead - (end - start);
     }
 
