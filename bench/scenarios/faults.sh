@@ -23,7 +23,7 @@ scenario_kill_on_slow_disks() {
     at 4
     kill_node 5
     report main
-    LD_PRELOAD=$work/trouble.so TROUBLE=$work/trouble start_node 5
+    under_shim start_node 5
     mend
 }
 
@@ -112,12 +112,15 @@ dawdle() {
     exec sleep infinity
 }
 
-# A cluster whose nodes run under trouble.c.
+under_shim() { SHIM_DATA=$(readlink -f "$work") SHIM_CONTROL=$work/trouble LD_PRELOAD=$work/shim.so "$@"; }
+
+# A cluster whose nodes run under the shim that torture uses.
 troubled_cluster() {
-    [[ -e $work/trouble.so ]] || gcc -O1 -shared -fPIC -o "$work/trouble.so" "$bench/trouble.c" -ldl
+    [[ -e $work/shim.so ]] ||
+        gcc -O1 -shared -fPIC -o "$work/shim.so" "$bench/../lab/src/main/resources/dev/hawser/lab/torture/rig/shim.c" -ldl
     if [[ ! -e $cluster/troubled ]] || (($(megabytes "$cluster") > DISK_GB * 1000)); then
-        printf '%63s\n' >"$work/trouble"
-        LD_PRELOAD=$work/trouble.so TROUBLE=$work/trouble new_cluster 5
+        trouble 0 0 0
+        under_shim new_cluster 5
         touch "$cluster/troubled"
     fi
 }
@@ -129,10 +132,10 @@ troubled_load() {
 }
 
 # trouble MILLIS PORT [PID]
-trouble() { printf '%-63s\n' "${3:-$(pid_of 5)} $1 $2" 1<>"$work/trouble"; }
+trouble() { perl -e 'print pack "q*", 0, 0, 0, 0, @ARGV' "$1" "$2" "${3:-$(pid_of 5)}" 1<>"$work/trouble"; }
 
 mend() {
-    printf '%63s\n' 1<>"$work/trouble"
+    trouble 0 0 0
     kill -CONT "$(pid_of 5)"
     await hawser status --check
     await leads_again 5

@@ -52,12 +52,8 @@ public final class ExportPage {
      * Reads a page from {@code first} to at most {@code last}. It starts with the number of entries in it.
      *
      * @param batches gives the run that holds an index
+     * @param hasTime ends the page early, after one run at least, by saying no
      */
-    public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last) {
-        return encode(batches, tenantId, first, last, () -> true);
-    }
-
-    /** The same, but it ends early, after one run at least, if there is no more time. */
     public static byte[] encode(LongFunction<SealedBatch> batches, Id128 tenantId, long first, long last,
             BooleanSupplier hasTime) {
         WireWriter out = new WireWriter(1 << 16).i64(0);

@@ -177,7 +177,8 @@ class ExportTest {
                 world.eventBatch(world.acme, "acme", "s", i + 1, Event.binary("id" + i, "", new byte[400_000]))))
                 .toList();
         assertEquals(3,
-                new ExportPage(world.cluster, ExportPage.encode(_ -> new SealedBatch(large, null), world.acme, 8, 11))
+                new ExportPage(world.cluster,
+                        ExportPage.encode(_ -> new SealedBatch(large, null), world.acme, 8, 11, () -> true))
                         .count());
     }
 }

@@ -208,7 +208,8 @@ final class World {
 
     /** The page that holds one entry, as {@code viewer} is shown it. */
     static byte[] page(Entry entry, Id128 viewer) {
-        return ExportPage.encode(_ -> new SealedBatch(List.of(entry), null), viewer, entry.index(), entry.index());
+        return ExportPage.encode(_ -> new SealedBatch(List.of(entry), null), viewer, entry.index(), entry.index(),
+                () -> true);
     }
 
     List<byte[]> pages() {

@@ -13,8 +13,6 @@ public final class Linger {
     private static final double MAX_BLOCKS_PER_PAUSE = 1.5;
     /** With less room than this, waits for the core add more to the tail than a longer pause does. */
     private static final double AMPLE_ROOM = 0.4;
-    /** A core that is never idle, and loses a tenth of its time to the host. */
-    private static final double NO_ROOM = -0.1;
     /** By then flushes cost little beside the requests themselves. */
     private static final long STRAINED_MICROS = 20_000;
     /** Two readings of the machine's load. A host can take a core's room within a second. */
@@ -49,7 +47,7 @@ public final class Linger {
         long sealed = statements - statementsThen;
         rate += ((entries - entriesThen + sealed) * 1e9 / (now - then) - rate) / 2;
         blockRate += (blocksTaken * 1e9 / (now - then) - blockRate) / 2;
-        room += (machine.idle() - machine.stolen() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
+        room += (machine.room() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
         boolean pacedByLeader = settings.syncBeforeSend() && sealed == 0 && blocksTaken > 0
                 && blockRate * settings.maxLingerMicros() <= MAX_BLOCKS_PER_PAUSE * 1e6;
         long nanos = (long) (busyMicros() * 1000 * load());
@@ -68,7 +66,7 @@ public final class Linger {
     }
 
     private double busyMicros() {
-        double strain = Math.clamp((AMPLE_ROOM - room) / (AMPLE_ROOM - NO_ROOM), 0, 1);
+        double strain = MachineLoad.strain(room, AMPLE_ROOM);
         return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
     }
 

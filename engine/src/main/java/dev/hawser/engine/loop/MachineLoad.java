@@ -9,9 +9,22 @@ package dev.hawser.engine.loop;
  * @param stolen the share for which they had work and the hypervisor ran something else
  */
 public record MachineLoad(double cores, double idle, double stolen) {
+    /** A core that is never idle, and loses a tenth of its time to the host. */
+    private static final double NO_ROOM = -0.1;
+
     /** Stands in where the system does not say, and until the first reading. It is neither short of time nor idle. */
     public static MachineLoad unknown(double cores) {
         return new MachineLoad(cores, 0.5, 0);
+    }
+
+    /** From 0 with {@code ample} room or more, to 1 with none. */
+    public static double strain(double room, double ample) {
+        return Math.clamp((ample - room) / (ample - NO_ROOM), 0, 1);
+    }
+
+    /** The share of the time that is to spare, less what the host takes. */
+    public double room() {
+        return idle - stolen;
     }
 
     public double idleCores() {

@@ -3,21 +3,33 @@ package dev.hawser.lab.bench;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.cli.support.Json;
 import dev.hawser.transport.Addresses;
 import dev.hawser.transport.Sockets;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -133,13 +145,32 @@ final class HttpPool {
 
         void begin(Exchange exchange) {
             current = exchange;
-            channel.writeAndFlush(HttpMessages.encode(exchange.request(), address, channel.alloc()));
+            channel.writeAndFlush(encode(exchange.request()));
+        }
+
+        private FullHttpRequest encode(Request request) {
+            FullHttpRequest message;
+            if (request instanceof Request.Append append) {
+                ByteBuf body = channel.alloc().directBuffer(4096);
+                HttpForms.writeBody(append, new ByteBufOutputStream(body));
+                message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, HttpForms.target(append),
+                        body);
+                message.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+            } else {
+                message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET,
+                        HttpForms.target((Request.Read) request), Unpooled.EMPTY_BUFFER);
+            }
+            message.headers().set(HttpHeaderNames.HOST, address).set(HttpHeaderNames.AUTHORIZATION,
+                    "Bearer " + request.key());
+            return message;
         }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) throws IOException {
             Exchange exchange = Objects.requireNonNull(current, "a response to no request");
-            Reply reply = HttpMessages.decode(exchange.request(), response);
+            Reply reply = HttpForms.reply(exchange.request(), response.status().code(),
+                    Json.MAPPER.readTree((InputStream) new ByteBufInputStream(response.content())));
             current = null;
             if (HttpUtil.isKeepAlive(response)) {
                 takeNext();

@@ -15,8 +15,6 @@ import java.util.function.Supplier;
 final class ScanPace implements FairExecutor.Pace {
     /** With this much room, scans run as fast as they can. */
     private static final double AMPLE_ROOM = 0.25;
-    /** A core that is never idle, and loses a tenth of its time to the host. */
-    private static final double NO_ROOM = -0.1;
     /** With no room, a scan's thread has about this share of the machine. */
     private static final double LEAST_SHARE = 0.03;
     private static final long LONG_PAGE_NANOS = 2_000_000;
@@ -34,6 +32,10 @@ final class ScanPace implements FairExecutor.Pace {
     @Override
     public void run(Runnable work, Runnable rested) {
         MachineLoad before = machine.get();
+        if (before.room() >= AMPLE_ROOM) {
+            FairExecutor.Pace.NONE.run(work, rested);
+            return;
+        }
         long began = THREADS.getCurrentThreadCpuTime();
         try {
             work.run();
@@ -49,7 +51,7 @@ final class ScanPace implements FairExecutor.Pace {
     }
 
     static long restNanos(long cpuNanos, MachineLoad load) {
-        double strain = Math.clamp((AMPLE_ROOM - load.idle() + load.stolen()) / (AMPLE_ROOM - NO_ROOM), 0, 1);
+        double strain = MachineLoad.strain(load.room(), AMPLE_ROOM);
         double most = Math.max(0, 1 / (LEAST_SHARE * Math.max(1, load.cores())) - 1);
         return cpuNanos < LONG_PAGE_NANOS ? 0 : Math.min((long) (cpuNanos * strain * most), MOST_REST_NANOS);
     }

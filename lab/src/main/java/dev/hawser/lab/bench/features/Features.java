@@ -81,6 +81,10 @@ final class Features {
         deliver("All-tenant feed", few, user -> user.feed(FeedScope.ofAllTenants(), beforeFew));
         deliver("All-tenant feed", deep.and(wide).and(few), user -> user.feed(FeedScope.ofAllTenants(), start));
         deliver("Follow", wide, user -> user.catchUp(wide.tenant(), many));
+        // An export holds saved positions too, so it comes before those.
+        for (Written tenant : List.of(few, wide)) {
+            export(tenant, scratch.resolve(tenant.tenant()));
+        }
         Consumers consumers = new Consumers(java, http, command, timings);
         for (Written tenant : List.of(few, wide)) {
             FeedScope scope = FeedScope.ofTenant(tenant.tenant());
@@ -98,9 +102,6 @@ final class Features {
         positions(deep);
         for (int bytes : List.of(SMALL_BYTES, Limits.APPEND_BYTES)) {
             oneEvent(bytes, scratch.resolve("receipt"));
-        }
-        for (Written tenant : List.of(few, wide)) {
-            export(tenant, scratch.resolve(tenant.tenant()));
         }
         new Onboarding(admin.client(), http, command, timings, scratch).timeAll(many, eventBytes,
                 Math.min(WIDE_SHARDS, shards));

@@ -8,6 +8,7 @@ import dev.hawser.api.Request;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.feed.FeedScope;
 import dev.hawser.client.feed.Group;
+import dev.hawser.lab.bench.HttpForms;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Proxy;
@@ -33,12 +34,8 @@ record HttpUser(SSLSocketFactory sockets, String address, String key) implements
     @Override
     public Reply.Appended append(String tenant, String stream, long expectedVersion, Event event)
             throws IOException {
-        String body = "{\"expected_version\":"
-                + (expectedVersion == Request.Append.ANY_VERSION ? null : expectedVersion)
-                + ",\"events\":[{\"id\":\"" + event.id() + "\",\"type\":\"" + event.type() + "\",\"data\":"
-                + event.text()
-                + "}]}";
-        return Printed.appended(send("POST", path(tenant, stream) + "/events", body));
+        Request.Append append = new Request.Append(key, tenant, stream, expectedVersion, List.of(event));
+        return Printed.appended(send("POST", HttpForms.target(append), HttpForms.body(append)));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.support.Json;
+import dev.hawser.lab.bench.HttpForms;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,9 +23,7 @@ final class Printed {
     private Printed() {}
 
     static Reply.Appended appended(byte[] json) throws IOException {
-        JsonNode fields = Json.MAPPER.readTree(json);
-        return new Reply.Appended(fields.required("version").asLong(), fields.required("token").asText(),
-                fields.required("written").asInt());
+        return HttpForms.appended(Json.MAPPER.readTree(json));
     }
 
     /** The events of these pages. Those that name no origin are given this one. */

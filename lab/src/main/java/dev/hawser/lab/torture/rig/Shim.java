@@ -15,7 +15,7 @@ import java.util.Objects;
 public final class Shim {
     /** In the order of the numbers in a node's control file; see {@code shim.c}. */
     public enum Dial {
-        DISK_FULL, SYNC_STALLED, WRITE_STALLED, CLOCK_OFFSET_SECONDS
+        DISK_FULL, SYNC_STALLED, WRITE_STALLED, CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, CUT_BASE_PORT, ONLY_PID
     }
 
     private final Path folder;
@@ -41,8 +41,8 @@ public final class Shim {
 
     Map<String, String> environmentOf(LocalNode node) throws IOException {
         Files.write(control(node.id()), new byte[Dial.values().length * Long.BYTES]);
-        return Map.of("LD_PRELOAD", folder.resolve("shim.so").toString(), "TORTURE_CONTROL",
-                control(node.id()).toString(), "TORTURE_DATA", node.data().toString());
+        return Map.of("LD_PRELOAD", folder.resolve("shim.so").toString(), "SHIM_CONTROL",
+                control(node.id()).toString(), "SHIM_DATA", node.data().toString());
     }
 
     /** Takes effect at once, and lasts across the node's restarts. */

@@ -1,12 +1,14 @@
 /*
- * Preloaded into each node of `hawser torture`. It fills or stalls the files under $TORTURE_DATA, and shifts the wall
- * clock, as the numbers in the file $TORTURE_CONTROL say. While they are zero it only passes calls on.
+ * Preloaded into the nodes of `hawser torture` and of the benchmarks' faults. It fills, stalls or slows the files under
+ * $SHIM_DATA, shifts the wall clock and drops peers' traffic, as the numbers in the file $SHIM_CONTROL say. While they
+ * are zero it only passes calls on.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <netinet/in.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -19,6 +21,12 @@
 
 struct control {
     int64_t disk_full, sync_stalled, write_stalled, clock_offset_seconds;
+    /* Each sync and each synced write takes this much longer. */
+    int64_t sync_delay_millis;
+    /* All bytes to and from the peer ports of a five-node cluster that starts at this port vanish. */
+    int64_t cut_base_port;
+    /* If not 0, those two apply to this process alone. */
+    int64_t only_pid;
 };
 
 static const struct control calm;
@@ -28,12 +36,12 @@ static const char *data;
 #define REAL(name) ({ static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
 
 __attribute__((constructor)) static void start(void) {
-    const char *path = getenv("TORTURE_CONTROL");
-    data = getenv("TORTURE_DATA");
+    const char *path = getenv("SHIM_CONTROL");
+    data = getenv("SHIM_DATA");
     int fd = path && data ? open(path, O_RDONLY) : -1;
     void *mapped = fd < 0 ? MAP_FAILED : mmap(NULL, sizeof calm, PROT_READ, MAP_SHARED, fd, 0);
     if (mapped == MAP_FAILED) {
-        perror("the torture shim cannot map its control file");
+        perror("the shim cannot map its control file");
         _exit(1);
     }
     close(fd);
@@ -56,9 +64,32 @@ static void stall(const volatile int64_t *dial, int fd) {
     }
 }
 
+static int is_chosen(void) {
+    return !control->only_pid || control->only_pid == getpid();
+}
+
+static void before_sync(int fd) {
+    stall(&control->sync_stalled, fd);
+    if (control->sync_delay_millis && is_chosen() && is_data(fd)) {
+        for (int slept = 0; slept < control->sync_delay_millis; slept += 5) usleep(5000);
+    }
+}
+
+static int is_peer_port(const struct sockaddr_in6 *address) {
+    int64_t offset = ntohs(address->sin6_port) - control->cut_base_port;
+    return offset >= 0 && offset < 15 && offset % 3 == 0;
+}
+
+static int is_cut(int fd) {
+    struct sockaddr_in6 near, far;
+    socklen_t size = sizeof near;
+    return control->cut_base_port && is_chosen() && !getsockname(fd, (void *) &near, &size)
+        && !getpeername(fd, (void *) &far, &size) && (is_peer_port(&near) || is_peer_port(&far));
+}
+
 static int refuses_write(int fd) {
     stall(&control->write_stalled, fd);
-    if (control->sync_stalled && (fcntl(fd, F_GETFL) & O_DSYNC)) stall(&control->sync_stalled, fd);
+    if ((control->sync_stalled || control->sync_delay_millis) && (fcntl(fd, F_GETFL) & O_DSYNC)) before_sync(fd);
     if (!control->disk_full || !is_data(fd)) return 0;
     errno = ENOSPC;
     return 1;
@@ -69,7 +100,21 @@ ssize_t write(int fd, const void *bytes, size_t count) {
 }
 
 ssize_t writev(int fd, const struct iovec *parts, int count) {
-    return refuses_write(fd) ? -1 : REAL(writev)(fd, parts, count);
+    if (!is_cut(fd)) return refuses_write(fd) ? -1 : REAL(writev)(fd, parts, count);
+    ssize_t total = 0;
+    while (count--) total += parts[count].iov_len;
+    return total;
+}
+
+ssize_t send(int fd, const void *bytes, size_t count, int flags) {
+    return is_cut(fd) ? (ssize_t) count : REAL(send)(fd, bytes, count, flags);
+}
+
+ssize_t recv(int fd, void *bytes, size_t count, int flags) {
+    if (!is_cut(fd)) return REAL(recv)(fd, bytes, count, flags);
+    while (REAL(recv)(fd, bytes, count, flags) > 0) {}
+    errno = EAGAIN;
+    return -1;
 }
 
 ssize_t pwrite(int fd, const void *bytes, size_t count, off_t at) {
@@ -81,12 +126,12 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
 }
 
 int fsync(int fd) {
-    stall(&control->sync_stalled, fd);
+    before_sync(fd);
     return REAL(fsync)(fd);
 }
 
 int fdatasync(int fd) {
-    stall(&control->sync_stalled, fd);
+    before_sync(fd);
     return REAL(fdatasync)(fd);
 }
 
