@@ -65,6 +65,7 @@ final class DutyCycle {
         if (failureDetector.takeNews() || loop.now() - tickAt >= 0) {
             Timeouts timeouts = loop.timeouts;
             long late = Math.clamp(Math.min(loop.now() - tickAt, loop.now() - lingerUntil), 0, timeouts.failure());
+            linger.observePartners(flusher.takePartners().mapToDouble(failureDetector::room));
             tickAt = loop.now() + timeouts.tick(ticker.tick(late) || failureDetector.anyOverdue());
         }
         boolean waitingForRoom = catchUp.pump(failureDetector);

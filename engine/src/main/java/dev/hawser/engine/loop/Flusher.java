@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Shares the expensive acts across shards: each flush makes one signature, one disk sync and one frame a peer. */
@@ -29,6 +30,8 @@ public final class Flusher {
         List<EncodedMessage> messages = new ArrayList<>();
         int bytes;
         boolean hadRoom;
+        /** Whether it has been sent a block's ack since {@link #takePartners}. */
+        boolean isPartner;
 
         Outgoing(int node) {
             this.node = node;
@@ -100,7 +103,20 @@ public final class Flusher {
         }
         to.messages.add(lastSent);
         to.bytes += bytes;
+        to.isPartner |= message instanceof Message.BlockAck;
         unsent = true;
+    }
+
+    /** The peers that have shared blocks with this node since the last call, and so have paid for its flushes. */
+    public IntStream takePartners() {
+        IntStream.Builder partners = IntStream.builder();
+        for (Outgoing to : outgoing) {
+            if (to.isPartner) {
+                to.isPartner = false;
+                partners.add(to.node);
+            }
+        }
+        return partners.build();
     }
 
     private static int weight(Message message) {

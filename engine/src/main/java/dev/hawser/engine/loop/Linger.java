@@ -1,10 +1,12 @@
 package dev.hawser.engine.loop;
 
+import java.util.stream.DoubleStream;
+
 /**
  * Decides how long the loop gathers between flushes. An idle node flushes at once. A busy one waits in proportion to
  * its load, since a flush costs it and each of its peers a packet, a signature and a sync however little it holds.
- * A small node waits longer still while its core is short of time, and so gets cheaper instead of falling behind. One that
- * only follows one leader does not wait: that leader's pause already spaces its flushes.
+ * A small node waits longer still while its core or a partner's is short of time, so that its replica set gets cheaper
+ * instead of falling behind. One that only follows one leader does not wait: that leader's pause already spaces its flushes.
  */
 public final class Linger {
     /** A shorter pause saves less than the timer costs. */
@@ -12,7 +14,9 @@ public final class Linger {
     /** More than one leader's flushes, and fewer than two's. */
     private static final double MAX_BLOCKS_PER_PAUSE = 1.5;
     /** With less room than this, waits for the core add more to the tail than a longer pause does. */
-    private static final double AMPLE_ROOM = 0.4;
+    private static final double AMPLE_ROOM = 0.5;
+    /** With no more than this, any burst of work fills the core. */
+    private static final double SCARCE_ROOM = 0.2;
     /** By then flushes cost little beside the requests themselves. */
     private static final long STRAINED_MICROS = 20_000;
     /** Two readings of the machine's load. A host can take a core's room within a second. */
@@ -28,6 +32,7 @@ public final class Linger {
     private double blockRate;
     private boolean syncsFirst;
     private double room = AMPLE_ROOM;
+    private double partnersRoom = AMPLE_ROOM;
 
     public Linger(Settings settings, long now) {
         this.settings = settings;
@@ -59,6 +64,11 @@ public final class Linger {
         then = now;
     }
 
+    /** Takes the room of each peer that shares blocks with this node. Half of what flushes cost a node is for its peers' flushes. */
+    public void observePartners(DoubleStream rooms) {
+        partnersRoom = rooms.filter(each -> !Double.isNaN(each)).min().orElse(AMPLE_ROOM);
+    }
+
     /** The pause on a core with no time to spare. */
     static long strainedMicros(Settings settings) {
         long longest = settings.syncBeforeSend() ? Math.min(STRAINED_MICROS, settings.failureMillis() * 1000 / 30) : 0;
@@ -66,7 +76,7 @@ public final class Linger {
     }
 
     private double busyMicros() {
-        double strain = MachineLoad.strain(room, AMPLE_ROOM);
+        double strain = Math.clamp((AMPLE_ROOM - Math.min(room, partnersRoom)) / (AMPLE_ROOM - SCARCE_ROOM), 0, 1);
         return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
     }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 /** A one-core node that stores 2,000 entries a second, where each leader flushes 200 times a second. */
@@ -46,8 +47,19 @@ class LingerTest {
     @Test
     void thePauseGrowsAsTheCoreRunsOutOfTime() {
         assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, MachineLoad.unknown(1)).lingerNanos());
-        assertEquals(9e6, (double) afterASecond(4, true, 100, new MachineLoad(1, 0.3, 0.05)).lingerNanos(), 0.5e6);
+        assertEquals(12e6, (double) afterASecond(4, true, 100, new MachineLoad(1, 0.4, 0.05)).lingerNanos(), 0.5e6);
         assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.3)).lingerNanos());
+    }
+
+    @Test
+    void thePauseFollowsThePartnerWithTheLeastRoom() {
+        Linger linger = afterASecond(4, true);
+        linger.observePartners(DoubleStream.of(0.9, Double.NaN, 0.1));
+        linger.observe(2100, 210, new MachineLoad(1, 0.9, 0), 1_050_000_000);
+        assertEquals(4 * PAUSE_NANOS, linger.lingerNanos());
+        linger.observePartners(DoubleStream.of(Double.NaN));
+        linger.observe(2200, 220, new MachineLoad(1, 0.9, 0), 1_100_000_000);
+        assertEquals(PAUSE_NANOS, linger.lingerNanos());
     }
 
     @Test
