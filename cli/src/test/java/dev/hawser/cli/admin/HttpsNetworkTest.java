@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** HTTPS among an operator's own names, certificates and proxy. */
@@ -114,6 +115,22 @@ class HttpsNetworkTest {
         Files.writeString(config, usual);
         cluster.start(3);
         cluster.awaitAtRest();
+    }
+
+    @Test
+    @ExtendWith(ShortWaits.class)
+    void aNodeThatWasDownGetsANewNameWhenItIsBack() throws Exception {
+        String naming = " --https-names hawser.example.net,late.example.net";
+        cluster.stop(2);
+        try {
+            cluster.refused("keys rotate --all" + naming, "node 2");
+            assertTrue(Stream.of(1, 3).allMatch(node -> cluster.running(node).keys().names("late.example.net")));
+        } finally {
+            cluster.start(2);
+            cluster.awaitAtRest();
+        }
+        cluster.ok("keys rotate --node 2" + naming);
+        assertTrue(cluster.running(2).keys().names("late.example.net"));
     }
 
     @Test

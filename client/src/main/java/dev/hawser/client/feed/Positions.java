@@ -134,7 +134,15 @@ public final class Positions {
 
     /** Frees the name, and stops its group's workers. Returns false if it held nothing. */
     public boolean delete(String name) {
-        return replace(name, cursor -> cursor == null ? null : "") != null;
+        try {
+            return replace(name, cursor -> cursor == null ? null : "") != null;
+        } catch (HawserException refusal) {
+            // Such a node takes the deletion for a bad cursor.
+            throw refusal.code() != ErrorCode.BAD_TOKEN
+                    ? refusal
+                    : HawserException.of(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                            "a node of an earlier release cannot delete a position; finish the upgrade"));
+        }
     }
 
     /** Puts the position at a cursor, wherever it is now. Its group's workers go on from there. */

@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
+import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,16 @@ class FeedsTest {
         assertEquals(byShard(shards, written), byShard(shards, seen));
         shards.flakiness = 0;
         assertEquals(List.of(), shards.feeds("c").page(ACME, cursor, 100).events());
+    }
+
+    @Test
+    void aNodeThatCannotDeleteAPositionIsNamedAsTheCause() {
+        StoredEvent saved = new StoredEvent("t", "p", 1, 1, 0, Event.binary("e", "", new byte[]{'A'}));
+        Feeds feeds = new Feeds(request -> CompletableFuture.completedFuture(request instanceof Request.Read
+                ? new Reply.Page(List.of(saved), 0, 1, "", 1)
+                : Reply.Failure.of(ErrorCode.BAD_TOKEN, "this is not a cursor")), "key", "cluster", Runnable::run);
+        assertTrue(assertThrows(HawserException.class, () -> feeds.positions("t").delete("p")).getMessage()
+                .contains("finish the upgrade"));
     }
 
     @Test

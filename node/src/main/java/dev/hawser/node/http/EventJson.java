@@ -34,10 +34,13 @@ public final class EventJson {
             }
             // Latin-1 keeps every byte.
             String json = new String(data, StandardCharsets.ISO_8859_1);
+            if (json.indexOf('\n') < 0 && json.indexOf('\r') < 0 && json.indexOf('\t') < 0) {
+                return data;
+            }
             String shown = this == SPACES
                     ? json.replace('\n', ' ').replace('\r', ' ').replace('\t', ' ')
                     : json.replace("\r\n", "\n").replace('\r', '\n').replace("\n", "\ndata: ");
-            return shown.equals(json) ? data : shown.getBytes(StandardCharsets.ISO_8859_1);
+            return shown.getBytes(StandardCharsets.ISO_8859_1);
         }
     }
 
