@@ -6,9 +6,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
- * Finds the token reads that are taking much longer than reads lately do, so that a second replica can be asked. Any
- * replica can answer one by itself, so the delay is most likely that replica's. When all are slow the wait grows with
- * them, and an overloaded cluster gets little extra work.
+ * Decides which slow calls are also sent to a second node, in such a way that an overloaded cluster gets little extra work.
+ *
+ * <p>Any replica can answer a token read by itself, so one that takes much longer than reads lately do is most likely held
+ * up by its replica. A slow append may be at a node that has handed its shard over, and is too far behind to say so.
  */
 final class Hedges {
     private static final long SOONEST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -17,11 +18,18 @@ final class Hedges {
     /** A longer page is slow for its size, and dear to read twice. */
     private static final int MOST_EVENTS = 100;
 
+    private static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int MOST_APPEND_BYTES = 64 << 10;
+    /** So many appends earn one copy, of which a few can be saved. */
+    private static final int APPENDS_PER_COPY = 20;
+    private static final int MOST_CREDIT = 16 * APPENDS_PER_COPY;
+
     /** In the order in which they were first sent. */
     private final ArrayDeque<PendingCall> watched = new ArrayDeque<>();
     private final BiConsumer<NodeChannel, PendingCall> late;
     private final Runnable needsTimer;
     private long usualNanos;
+    private int credit = MOST_CREDIT;
 
     Hedges(BiConsumer<NodeChannel, PendingCall> late, Runnable needsTimer) {
         this.late = late;
@@ -29,6 +37,9 @@ final class Hedges {
     }
 
     void sent(PendingCall call) {
+        if (call.isAppend() && call.attempts == 1) {
+            credit = Math.min(credit + 1, MOST_CREDIT);
+        }
         if (call.attempts == 1 && call.active != null && isShortTokenRead(call)) {
             watched.add(call);
             needsTimer.run();
@@ -56,6 +67,14 @@ final class Hedges {
             }
         }
         return false;
+    }
+
+    /** {@code leaderMoved} says that the shard's other appends now go elsewhere, so this one will have to as well. */
+    boolean takesCopyOfAppend(PendingCall call, boolean leaderMoved, long now) {
+        boolean copies = now - call.sentAt > SLOW_APPEND_NANOS
+                && (leaderMoved || (call.bytes <= MOST_APPEND_BYTES && credit >= APPENDS_PER_COPY));
+        credit -= copies && !leaderMoved ? APPENDS_PER_COPY : 0;
+        return copies;
     }
 
     static boolean isShortTokenRead(PendingCall call) {

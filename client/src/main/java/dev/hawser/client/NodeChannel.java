@@ -116,6 +116,11 @@ final class NodeChannel implements NodeConnection.Listener {
         return trouble != null;
     }
 
+    /** Whether it is connected, and gets no answer. */
+    boolean isSilent() {
+        return connection != null && trouble != null;
+    }
+
     /** Whether it has no connection, and is not making one. */
     boolean hasEnded() {
         return connection == null && dialling == null;

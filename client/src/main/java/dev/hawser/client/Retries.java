@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retries {
     private static final long SHORTEST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Members hold appends for longer than this before they replace a silent leader, so asking sooner gains nothing. */
+    private static final long SILENT_LEADER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,11 +48,16 @@ final class Retries {
         pause(call, Math.min((io.nanos() - call.startedAt) / 4, LONGEST_NANOS));
     }
 
-    /** Pauses an append whose shard's leader is not to be found. */
-    void search(PendingCall call) {
+    /**
+     * Pauses an append whose shard's leader is not to be found.
+     *
+     * @param leaderSilent whether a member has just named one that does not answer here
+     */
+    void search(PendingCall call, boolean leaderSilent) {
         Search search = searches.computeIfAbsent(call.shard, shard -> new Search(call, io.nanos()));
         if (!holdBack(call)) {
-            pause(call, Math.min((io.nanos() - search.startedAt) / 8, LONGEST_SEARCH_NANOS));
+            pause(call, Math.max(leaderSilent ? SILENT_LEADER_NANOS : 0,
+                    Math.min((io.nanos() - search.startedAt) / 8, LONGEST_SEARCH_NANOS)));
         }
     }
 

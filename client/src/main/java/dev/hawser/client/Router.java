@@ -173,9 +173,18 @@ final class Router implements NodeChannel.Observer {
         boolean queued = call.isAppend() && channel.appends.hasAcknowledgedSince(now - PATIENCE_NANOS);
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
-                : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))) {
+                : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
+                || (call.isAppend() && hedges.takesCopyOfAppend(call, otherLeader(channel, call) != 0, now))) {
             overdue(channel, call);
         }
+    }
+
+    /** The node that acknowledges appends to the call's shard, unless that is the channel's. Otherwise 0. */
+    private int otherLeader(NodeChannel channel, PendingCall call) {
+        int leader = call.isAppend() && call.pinned == 0 && call.attempts == 1
+                ? routingTable.seenLeader(call.shard)
+                : 0;
+        return leader == channel.node() ? 0 : leader;
     }
 
     private boolean expire(PendingCall call, long now) {
@@ -225,8 +234,12 @@ final class Router implements NodeChannel.Observer {
     }
 
     private void holdOff(PendingCall call) {
+        holdOff(call, false);
+    }
+
+    private void holdOff(PendingCall call, boolean leaderSilent) {
         if (call.isAppend() && call.pinned == 0) {
-            retries.search(call);
+            retries.search(call, leaderSilent);
         } else {
             retries.pause(call);
         }
@@ -264,10 +277,11 @@ final class Router implements NodeChannel.Observer {
         call.attemptEnded(channel, true);
         hedges.answered(call, ioThread.now());
         if (call.isAppend()) {
-            channel.appends.acknowledged(call.attempts == 1 ? call.place : 0, call.sentAt, ioThread.now());
+            boolean once = call.attempts == 1;
+            channel.appends.acknowledged(once ? call.place : 0, once ? call.sentAt : call.startedAt, ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {
-            routingTable.leads(call.shard, channel.node());
+            routingTable.acknowledgedBy(call.shard, channel.node());
         }
         if (call.request instanceof Request.Routes && !call.probe) {
             witnesses.offered(channel, Objects.requireNonNull(call.answeredBy), reply);
@@ -366,13 +380,14 @@ final class Router implements NodeChannel.Observer {
         if (atOnce) {
             dispatch(call);
         } else {
-            holdOff(call);
+            NodeChannel hinted = routingTable.link(hint);
+            holdOff(call, hinted != null && hinted.isSilent());
         }
     }
 
     private void tryNext(PendingCall call, int node) {
         if (call.isAppend()) {
-            routingTable.leads(call.shard, node);
+            routingTable.mayLead(call.shard, node);
         } else {
             call.hint = node;
         }
@@ -408,7 +423,8 @@ final class Router implements NodeChannel.Observer {
             if (call.setback == null) {
                 call.setback = channel.setback();
             }
-            call.hint = routingTable.after(call, channel.node());
+            int leader = otherLeader(channel, call);
+            call.hint = leader != 0 ? leader : routingTable.after(call, channel.node());
             call.hops = 0;
             dispatch(call);
         }

@@ -9,6 +9,7 @@ import dev.hawser.protocol.trust.ClusterMap;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ final class RoutingTable {
     /** Every channel that can have a connection, those to nodes that have left included until they have closed. */
     private final Set<NodeChannel> dialled = new LinkedHashSet<>();
     private final Map<Integer, List<Integer>> witnessShards = new HashMap<>();
+    private final BitSet seenToLead = new BitSet();
     private @Nullable ProvenRoutes proven;
     private Reply.@Nullable Routes hints;
     private List<Integer> nodes = List.of();
@@ -204,7 +206,18 @@ final class RoutingTable {
         });
     }
 
-    void leads(int shard, int node) {
+    /** Where the shard's appends now go, if one has been acknowledged there. Otherwise 0. */
+    int seenLeader(int shard) {
+        return seenToLead.get(shard) ? leaders[shard] : 0;
+    }
+
+    void acknowledgedBy(int shard, int node) {
+        leaders[shard] = node;
+        seenToLead.set(shard);
+    }
+
+    void mayLead(int shard, int node) {
+        seenToLead.set(shard, node == seenLeader(shard) && node != 0);
         leaders[shard] = node;
     }
 

@@ -53,6 +53,21 @@ class HedgesTest {
     }
 
     @Test
+    void oneSlowAppendInTwentyIsCopiedUnlessItsLeaderHasMoved() {
+        PendingCall call = new PendingCall(new Request.Append("key", "t", "s", 0, List.of()), 0, 0, true, 0, 0,
+                reply -> {});
+        call.attempts = 1;
+        assertFalse(hedges.takesCopyOfAppend(call, true, 200 * MILLI));
+        int copies = 0;
+        for (int i = 0; i < 2000; i++) {
+            hedges.sent(call);
+            copies += hedges.takesCopyOfAppend(call, false, 201 * MILLI) ? 1 : 0;
+        }
+        assertEquals(115, copies);
+        assertTrue(hedges.takesCopyOfAppend(call, true, 201 * MILLI));
+    }
+
+    @Test
     void whenEveryReadIsSlowNoneIsLate() {
         for (int i = 0; i < 50; i++) {
             PendingCall call = send(1, "token");

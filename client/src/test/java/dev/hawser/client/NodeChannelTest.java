@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -20,12 +21,13 @@ class NodeChannelTest {
 
     private final List<Long> pingedAt = new ArrayList<>();
     private final List<Long> overdueAt = new ArrayList<>();
+    private final LastAnswer lastAnswer = new LastAnswer(0);
     private long millis;
     private long answersAt = Long.MAX_VALUE;
 
     private void waitWhileOthersAreAnsweredUntil(long lastAnswerMillis) {
+        millis = 0;
         Quiet quiet = new Quiet();
-        LastAnswer lastAnswer = new LastAnswer(0);
         NodeChannel channel = new NodeChannel(1, "", any -> CompletableFuture.completedFuture(quiet), new Passes(),
                 lastAnswer, quiet, quiet);
         channel.send(new PendingCall(Request.Routes.KEYLESS, 0, 0, false, 0, 0, reply -> {}));
@@ -60,8 +62,17 @@ class NodeChannelTest {
     }
 
     @Test
+    void whatOneThreadFoundSparesTheNextItsWaitUntilTheNodeAnswers() {
+        waitWhileOthersAreAnsweredUntil(0);
+        waitWhileOthersAreAnsweredUntil(0);
+        waitWhileOthersAreAnsweredUntil(25);
+        assertEquals(List.of(350L, 100L, 375L), overdueAt);
+    }
+
+    @Test
     void oneDeadConnectionIsStillFound() {
         waitWhileOthersAreAnsweredUntil(Long.MAX_VALUE);
+        assertFalse(lastAnswer.wasFoundSilent());
         assertEquals(List.of(800L), pingedAt);
         assertEquals(List.of(1050L), overdueAt);
     }
