@@ -57,7 +57,7 @@ scenario_forgeries() {
 attack_unsealed() { forge unsealed "$@"; }
 attack_sealed() { forge sealed "$@"; }
 attack_garbled() { forge garbled "$@"; }
-forge() { tool Forgeries "$cluster/node-5/node.conf" "$1" "$SHARDS" "${@:2}" $(seq "$PORT" 3 $((PORT + 9))); }
+forge() { tool Forgeries "$cluster/node-5/node.conf" "$@"; }
 
 refused_by_nodes() {
     for node in 1 2 3 4 5; do get "$node" /metrics || true; done |

@@ -1,10 +1,13 @@
 package dev.hawser.lab.attack;
 
 import dev.hawser.api.Event;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.lab.demo.StolenLink;
+import dev.hawser.node.config.NodeConfig;
 import dev.hawser.node.keys.NodeKeys;
 import dev.hawser.peer.message.Frame;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
@@ -19,14 +22,17 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends made-up 2 KB entries, each in a frame of its own, with the keys of a stopped node of a local cluster:
- * {@code Forgeries NODE.CONF unsealed|sealed|garbled SHARDS VOLLEYS...}
+ * Sends made-up 2 KB entries, each in a frame of its own, with the keys of a stopped node of a test cluster, to the
+ * peers and shards that it was founded with: {@code Forgeries NODE.CONF unsealed|sealed|garbled[,...] VOLLEYS...} If the
+ * node is removed meanwhile, it goes on dialling.
  */
 final class Forgeries implements Volleys.Sender {
     private enum Kind {
@@ -39,16 +45,18 @@ final class Forgeries implements Volleys.Sender {
     }
 
     private static final int MAX_UNSENT_BYTES = 4 << 20;
+    private static final long REDIAL_NANOS = 100_000_000;
 
-    private final Kind kind;
-    private final int shards;
+    private final List<Kind> kinds;
+    private final List<Integer> shards;
     private final Signer signer;
     private final Seal stale;
     private final Supplier<StolenLink> dial;
     private @Nullable StolenLink link;
+    private long redialAt = System.nanoTime();
 
-    private Forgeries(Kind kind, int shards, Signer shared, Supplier<StolenLink> dial) {
-        this.kind = kind;
+    private Forgeries(List<Kind> kinds, List<Integer> shards, Signer shared, Supplier<StolenLink> dial) {
+        this.kinds = kinds;
         this.shards = shards;
         this.dial = dial;
         // A key signs for one thread at a time, so each has a copy.
@@ -58,28 +66,45 @@ final class Forgeries implements Volleys.Sender {
 
     public static void main(String[] args) throws Exception {
         NodeKeys keys = StolenLink.keysOf(Path.of(args[0]));
-        Kind kind = Kind.valueOf(args[1].toUpperCase(Locale.ROOT));
-        int shards = Integer.parseInt(args[2]);
-        Volleys volleys = Volleys.parse(List.of(args).subList(3, args.length));
+        List<Kind> kinds = Stream.of(args[1].toUpperCase(Locale.ROOT).split(",", -1)).map(Kind::valueOf).toList();
+        NodeConfig config = NodeConfig.load(Path.of(args[0]));
+        Topology topology = config.bundle().genesis(config.cluster()).topology();
+        List<Integer> shards = topology.hostedShards(config.node()).stream().filter(shard -> shard != Shards.DIRECTORY)
+                .toList();
+        Volleys volleys = Volleys.parse(List.of(args).subList(2, args.length))
+                .at(topology.shardPeers(config.node()).stream().map(peer -> topology.node(peer).spec().peer())
+                        .toList());
         EventLoopGroup loops = Sockets.loops("forger", 2);
-        System.out.println(volleys.fire(port -> new Forgeries(kind, shards, keys.signer(),
-                () -> StolenLink.open(loops.next(), keys, "127.0.0.1:" + port))));
+        System.out.println(volleys.fire(peer -> new Forgeries(kinds, shards, keys.signer(),
+                () -> StolenLink.open(loops.next(), keys, peer))));
     }
 
     @Override
     public boolean send() {
         if (link == null || !link.isOpen()) {
-            link = dial.get();
+            redial();
         }
-        if (link.unsentBytes() >= MAX_UNSENT_BYTES) {
+        if (link == null || !link.isOpen() || link.unsentBytes() >= MAX_UNSENT_BYTES) {
             return false;
         }
-        Frame frame = forge();
+        Kind kind = kinds.get(ThreadLocalRandom.current().nextInt(kinds.size()));
+        Frame frame = forge(kind);
         link.send(kind != Kind.GARBLED ? frame::write : out -> {
             frame.write(out);
             out.u8(0);
         });
         return true;
+    }
+
+    private void redial() {
+        try {
+            if (System.nanoTime() - redialAt >= 0) {
+                redialAt = System.nanoTime() + REDIAL_NANOS;
+                link = dial.get();
+            }
+        } catch (CompletionException refused) {
+            link = null;
+        }
     }
 
     @Override
@@ -89,10 +114,10 @@ final class Forgeries implements Volleys.Sender {
         }
     }
 
-    private Frame forge() {
+    private Frame forge(Kind kind) {
         RandomGenerator random = ThreadLocalRandom.current();
         Hash cluster = signer.cluster();
-        int shard = random.nextInt(shards);
+        int shard = shards.get(random.nextInt(shards.size()));
         UnsequencedAppend unsequenced = new UnsequencedAppend(Id128.random(random), "nobody", "s", Id128.random(random),
                 List.of(Event.binary("e", "", new byte[2048])));
         Entry entry = new Entry(cluster, shard, 1, 2, cluster, new EventBatch(1, 0, unsequenced));

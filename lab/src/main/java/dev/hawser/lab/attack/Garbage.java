@@ -1,5 +1,6 @@
 package dev.hawser.lab.attack;
 
+import dev.hawser.transport.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -29,14 +30,14 @@ final class Garbage implements Volleys.Sender {
     private final byte[] noise = new byte[NOISE_BYTES];
     private final boolean handshakes;
 
-    private Garbage(int port, boolean handshakes) {
+    private Garbage(String target, boolean handshakes) {
         this.handshakes = handshakes;
-        address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
+        address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), Addresses.parse(target).getPort());
     }
 
     public static void main(String[] args) throws InterruptedException {
         Volleys volleys = Volleys.parse(List.of(args).subList(1, args.length));
-        System.out.println(volleys.fire(port -> new Garbage(port, args[0].equals("handshakes"))));
+        System.out.println(volleys.fire(target -> new Garbage(target, args[0].equals("handshakes"))));
     }
 
     @Override

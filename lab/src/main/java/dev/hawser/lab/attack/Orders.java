@@ -11,12 +11,14 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
@@ -34,6 +36,8 @@ import java.util.function.IntPredicate;
  */
 final class Orders {
     private static final long POLL_MILLIS = 10;
+    private static final int MOST_POLLS_A_SECOND = 6000;
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private Orders() {}
 
@@ -70,27 +74,31 @@ final class Orders {
 
     private static void time(Admin admin, long second, int skipped, Change change, IntPredicate refuses)
             throws Exception {
-        List<Integer> nodes = admin.directory().topology().members().stream().map(NodeEntry::id)
-                .filter(node -> node != skipped).toList();
-        if (nodes.stream().anyMatch(refuses::test)) {
-            throw new IllegalStateException("a node refuses before the order");
-        }
-        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
+        List<Integer> nodes = admin.status().reports().keySet().stream().filter(node -> node != skipped).toList();
+        Duration pause = Duration.ofMillis(Math.max(POLL_MILLIS, nodes.size() * 1000L / MOST_POLLS_A_SECOND));
         try (var watchers = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Long>> refusedAt = new ArrayList<>();
-            nodes.forEach(node -> refusedAt.add(watchers.submit(() -> {
-                while (!refuses.test(node)) {
-                    Thread.sleep(POLL_MILLIS);
-                }
-                return System.nanoTime();
-            })));
-            long sentAt = System.nanoTime();
-            admin.order(List.of(change));
-            long slowest = 0;
-            for (Future<Long> each : refusedAt) {
-                slowest = Math.max(slowest, each.get() - sentAt);
+            if (watchers.invokeAll(nodes.stream().<Callable<Boolean>>map(node -> () -> refuses.test(node)).toList())
+                    .stream().anyMatch(Future::resultNow)) {
+                throw new IllegalStateException("a node refuses before the order");
             }
-            System.out.println("refused by all " + nodes.size() + " after " + slowest / 1_000_000 + " ms");
+            Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
+            long sentAt = System.nanoTime();
+            List<Future<Long>> watching = nodes.stream().map(node -> watchers.submit(() -> {
+                do {
+                    Thread.sleep(pause);
+                } while (!refuses.test(node) && System.nanoTime() - sentAt < PATIENCE.toNanos());
+                return (System.nanoTime() - sentAt) / 1_000_000;
+            })).toList();
+            admin.order(List.of(change));
+            List<Long> millis = new ArrayList<>();
+            for (Future<Long> each : watching) {
+                millis.add(each.get());
+            }
+            Collections.sort(millis);
+            long refusing = millis.stream().filter(took -> took < PATIENCE.toMillis()).count();
+            System.out.println("refused by " + refusing + " of " + nodes.size() + " after " + millis.getLast()
+                    + " ms; by half after " + millis.get(nodes.size() / 2) + ", by 99% after "
+                    + millis.get(nodes.size() * 99 / 100));
         }
     }
 

@@ -5,13 +5,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /**
- * When an attacker sends, and to which loopback ports: {@code RATE ZERO SECONDS COUNT PORT...} From the Unix time ZERO, a
+ * When an attacker sends, and to which addresses: {@code RATE ZERO SECONDS COUNT [LOOPBACK_PORT]...} From the Unix time ZERO, a
  * quiet spell and a volley, each of SECONDS, follow one another COUNT times.
  */
-record Volleys(long rate, long zero, long seconds, int count, List<Integer> ports) {
+record Volleys(long rate, long zero, long seconds, int count, List<String> targets) {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long BURST_NANOS = 1_000_000;
 
@@ -26,27 +26,32 @@ record Volleys(long rate, long zero, long seconds, int count, List<Integer> port
 
     static Volleys parse(List<String> args) {
         return new Volleys(Long.parseLong(args.get(0)), Long.parseLong(args.get(1)), Long.parseLong(args.get(2)),
-                Integer.parseInt(args.get(3)), args.stream().skip(4).map(Integer::valueOf).toList());
+                Integer.parseInt(args.get(3)), args.stream().skip(4).map(port -> "127.0.0.1:" + port).toList());
     }
 
-    /** Sends with a thread for each port, and returns how much was sent. */
-    long fire(IntFunction<Sender> senderTo) throws InterruptedException {
-        try (var threads = Executors.newFixedThreadPool(ports.size())) {
-            return threads.invokeAll(ports.stream().<Callable<Long>>map(port -> () -> fire(port, senderTo)).toList())
+    Volleys at(List<String> addresses) {
+        return new Volleys(rate, zero, seconds, count, addresses);
+    }
+
+    /** Sends with a thread for each target, and returns how much was sent. */
+    long fire(Function<String, Sender> senderTo) throws InterruptedException {
+        try (var threads = Executors.newFixedThreadPool(targets.size())) {
+            return threads
+                    .invokeAll(targets.stream().<Callable<Long>>map(target -> () -> fire(target, senderTo)).toList())
                     .stream().mapToLong(Future::resultNow).sum();
         }
     }
 
-    private long fire(int port, IntFunction<Sender> senderTo) {
+    private long fire(String target, Function<String, Sender> senderTo) {
         long zeroNanos = System.nanoTime() + (zero * 1000 - System.currentTimeMillis()) * 1_000_000;
         long sent = 0;
         for (int volley = 0; volley < count; volley++) {
             long start = zeroNanos + (2 * volley + 1) * seconds * SECOND_NANOS;
             long end = start + seconds * SECOND_NANOS;
             await(start);
-            try (Sender sender = senderTo.apply(port)) {
+            try (Sender sender = senderTo.apply(target)) {
                 for (long due = start; due < end
-                        && System.nanoTime() < end; due += ports.size() * SECOND_NANOS / rate) {
+                        && System.nanoTime() < end; due += targets.size() * SECOND_NANOS / rate) {
                     await(due);
                     sent += sender.send() ? 1 : 0;
                 }

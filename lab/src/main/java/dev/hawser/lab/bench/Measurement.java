@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Measurement(Run run, int part, List<Latencies> appends, List<Latencies> reads, Latencies scans,
         Latencies refusals, Map<String, Long> failures, Map<String, Long> readFailures, long duplicates, long wrong,
-        List<String> wrongExamples, double elapsedSeconds, double longestStallMs, double generatorLagMs,
+        List<String> wrongExamples, double elapsedSeconds, double longestStallMs, List<Stalls.Stall> stalls,
+        double generatorLagMs,
         double generatorCores, @Nullable ServerUse server, Audit.@Nullable Outcome audit) {
 
     record Run(String load, String via, long seed, int parts, double seconds, double warmupSeconds, double timeoutMs,
@@ -30,12 +31,12 @@ record Measurement(Run run, int part, List<Latencies> appends, List<Latencies> r
             return startAt != null ? startAt : new SecureRandom().nextInt(Integer.MAX_VALUE);
         }
 
-        /** How long until the warm-up is to start. It fails if that time has passed. */
+        /** How long until the warm-up is to start. A part may join while the load still rises, and fails if it is later. */
         Duration untilStart() {
             Duration wait = startAt == null
                     ? Duration.ZERO
                     : Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
-            if (wait.isNegative()) {
+            if (wait.toMillis() < -warmupSeconds * 1000 / 2) {
                 throw CliException.failed("this part was ready " + wait.negated().toMillis()
                         + " ms after --start-at; give a later time");
             }

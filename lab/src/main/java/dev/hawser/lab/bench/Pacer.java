@@ -34,9 +34,11 @@ final class Pacer {
                 : 0;
         SplittableRandom ramp = new SplittableRandom(seed + part.number());
         Supplier<Op> warmUp = workload.operations(~seed);
+        // A part that joins late leaves out what it has missed.
+        long joinedAt = now() + warmUpNanos;
         for (Op op = warmUp.get(); op.atNanos() < warmUpNanos; op = warmUp.get()) {
             // The load rises over the first half, so that cold code does not build a backlog that outlasts the warm-up.
-            if (part.owns(op.stream()) && ramp.nextLong(warmUpNanos) < 2 * op.atNanos()) {
+            if (op.atNanos() >= joinedAt && part.owns(op.stream()) && ramp.nextLong(warmUpNanos) < 2 * op.atNanos()) {
                 waitFor(op.atNanos() - warmUpNanos, shortestSleep);
                 issue.accept(op, op.atNanos() - warmUpNanos);
             }

@@ -98,7 +98,7 @@ final class Recorder {
             Measurement.@Nullable ServerUse server, Audit.@Nullable Outcome audit) {
         return new Measurement(run, part, appends, reads, scans, refusals, sums(failures), sums(readFailures),
                 duplicates.sum(), wrong, List.copyOf(wrongExamples),
-                Math.max(durationNanos, lastAcknowledged.get()) / 1e9, stalls.longestNanos() / 1e6,
+                Math.max(durationNanos, lastAcknowledged.get()) / 1e9, stalls.longestNanos() / 1e6, stalls.notable(),
                 pacer.longestLagNanos() / 1e6, pacer.cores(), server, audit);
     }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,12 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
 
     /** The requests that were due in one second. The latencies are of those that were answered. */
     record Second(int second, long appends, long appendsMissed, double appendP50Ms, double appendP99Ms,
-            double appendMaxMs, long reads, long readsMissed, double readP50Ms, double readP99Ms, double readMaxMs) {
-        static Second of(int second, Latencies appends, Latencies reads) {
+            double appendMaxMs, long reads, long readsMissed, double readP50Ms, double readP99Ms, double readMaxMs,
+            @JsonInclude(JsonInclude.Include.NON_NULL) Stalls.@Nullable Stall stall) {
+        static Second of(int second, Latencies appends, Latencies reads, Stalls.@Nullable Stall stall) {
             return new Second(second, appends.answers(), appends.misses(), appends.answeredMillis(50),
                     appends.answeredMillis(99), appends.answeredMillis(100), reads.answers(), reads.misses(),
-                    reads.answeredMillis(50), reads.answeredMillis(99), reads.answeredMillis(100));
+                    reads.answeredMillis(50), reads.answeredMillis(99), reads.answeredMillis(100), stall);
         }
     }
 
@@ -72,6 +74,8 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
         Map<String, Long> readsRefused = byCode(parts, Measurement::readFailures);
         Measurement.ServerUse server = parts.stream().map(Measurement::server).filter(Objects::nonNull).findFirst()
                 .orElse(null);
+        Map<Integer, Stalls.Stall> stalls = parts.stream().flatMap(part -> part.stalls().stream())
+                .collect(Collectors.toMap(Stalls.Stall::second, stall -> stall, Stalls.Stall.LONGER));
         return new Report(offered, acknowledged, total(refused), unknown, wrong, round(rate), appendMs, readMs,
                 round(most(parts, Measurement::longestStallMs)), server == null ? null : server.elections(),
                 server == null ? null : server.handOvers(),
@@ -84,7 +88,9 @@ record Report(long offered, long acknowledged, long refused, long unknown, long 
                 round(most(parts, Measurement::generatorLagMs)),
                 round(parts.stream().mapToDouble(Measurement::generatorCores).sum()), run, audit(parts),
                 IntStream.range(0, withTimeline ? appends.size() : 0)
-                        .mapToObj(second -> Second.of(second, appends.get(second), reads.get(second))).toList());
+                        .mapToObj(
+                                second -> Second.of(second, appends.get(second), reads.get(second), stalls.get(second)))
+                        .toList());
     }
 
     /** Whether the run is void: an answer was wrong, or the audit could not finish. */

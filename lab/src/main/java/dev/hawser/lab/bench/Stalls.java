@@ -1,10 +1,23 @@
 package dev.hawser.lab.bench;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Finds the longest time that any one shard had writes waiting and answered none. Thread-safe. */
 final class Stalls {
+    /** @param second in which it began */
+    record Stall(int second, int shard, long ms) {
+        static final BinaryOperator<Stall> LONGER = BinaryOperator.maxBy(Comparator.comparingLong(Stall::ms));
+    }
+
+    private static final long MILLISECOND = 1_000_000;
+    private static final long NOTABLE_NANOS = 250 * MILLISECOND;
+
     private static final class Shard {
         int waiting;
         long since;
@@ -12,6 +25,7 @@ final class Stalls {
 
     private final Shard[] shards;
     private final AtomicLong longest = new AtomicLong();
+    private final Map<Integer, Stall> bySecond = new ConcurrentSkipListMap<>();
 
     Stalls(int shardCount) {
         shards = Stream.generate(Shard::new).limit(shardCount).toArray(Shard[]::new);
@@ -38,9 +52,18 @@ final class Stalls {
                 shard.since = Math.max(shard.since, now);
             }
         }
+        if (stall >= NOTABLE_NANOS) {
+            int second = (int) ((now - stall) / Recorder.SECOND);
+            bySecond.merge(second, new Stall(second, id, stall / MILLISECOND), Stall.LONGER);
+        }
         if (stall > longest.get()) {
             longest.accumulateAndGet(stall, Math::max);
         }
+    }
+
+    /** The longest of each second that had one of a quarter of a second or more. */
+    List<Stall> notable() {
+        return List.copyOf(bySecond.values());
     }
 
     long longestNanos() {

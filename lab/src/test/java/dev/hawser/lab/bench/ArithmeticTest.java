@@ -62,4 +62,17 @@ class ArithmeticTest {
         stalls.ended(0, 1150, true);
         assertEquals(120, stalls.longestNanos());
     }
+
+    @Test
+    void eachSecondNamesItsLongestStall() {
+        long ms = 1_000_000;
+        Stalls stalls = new Stalls(3);
+        stalls.sent(0, 1100 * ms);
+        stalls.sent(1, 1200 * ms);
+        stalls.sent(2, 4000 * ms);
+        stalls.ended(0, 1500 * ms, true);
+        stalls.ended(1, 3200 * ms, true);
+        stalls.ended(2, 4100 * ms, true);
+        assertEquals(List.of(new Stalls.Stall(1, 1, 2000)), stalls.notable());
+    }
 }
