@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +56,27 @@ public final class AdminClient {
     public static final String CONSENT = "level-consent";
     public static final String ARCHIVE_FLUSH = "archive-flush";
     public static final String PEER_HINTS = "peer-hints";
+    public static final String NEXT_KEYS = "next-keys";
     private static final long ELECTION_MILLIS = 500;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** A first call to each node takes a handshake, and they share one thread. */
     private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(20);
 
+    /** Calling so few takes no longer than a roll call, and needs no majority of the directory. */
+    private static final int MOST_CALLED_SINGLY = 32;
+
     private final HawserClient client;
+    private final int mostCalledSingly;
+    /** What the last poll found, if a majority confirmed it. */
+    volatile @Nullable DirectoryView confirmed;
 
     public AdminClient(HawserClient client) {
+        this(client, MOST_CALLED_SINGLY);
+    }
+
+    public AdminClient(HawserClient client, int mostCalledSingly) {
         this.client = client;
+        this.mostCalledSingly = mostCalledSingly;
     }
 
     /** Asks every node for its report. It fails only if no node gives the directory. */
@@ -94,8 +107,8 @@ public final class AdminClient {
     }
 
     public CompletableFuture<Answers<NodeStatus>> reports(Collection<Integer> nodes) {
-        HawserClient brief = patientFor(nodes);
-        return Answers.of(nodes, node -> brief.callAsync(node, STATUS, new byte[0]).thenApplyAsync(bytes -> {
+        var ask = askEach(nodes, STATUS, new byte[0], this::patience);
+        return Answers.of(nodes, node -> ask.apply(node).thenApplyAsync(bytes -> {
             NodeStatus report = WireReader.leading(bytes, NodeStatus::read);
             WireReader.require(report.node() == node, "it reports as another node");
             return report;
@@ -118,12 +131,33 @@ public final class AdminClient {
     /** Runs an operation that takes no input on all the nodes at once. */
     public <T> CompletableFuture<Answers<T>> callEach(Collection<Integer> nodes, String operation,
             Function<byte[], T> decode) {
-        HawserClient brief = patientFor(nodes);
-        return Answers.of(nodes, node -> brief.callAsync(node, operation, new byte[0]).thenApply(decode));
+        var ask = askEach(nodes, operation, new byte[0], this::patience);
+        return Answers.of(nodes, node -> ask.apply(node).thenApply(decode));
+    }
+
+    /** Many nodes are asked by a {@link RollCall}, and only those that it leaves out need a connection. */
+    private IntFunction<CompletableFuture<byte[]>> askEach(Collection<Integer> nodes, String operation, byte[] body,
+            IntFunction<Duration> patienceFor) {
+        DirectoryView known = confirmed;
+        CompletableFuture<Map<Integer, RollCall.Answer>> roll = known != null && nodes.size() > mostCalledSingly
+                && RollCall.OPERATIONS.contains(operation)
+                        ? new RollCaller(client, this).call(nodes, operation, body, known)
+                        : CompletableFuture.completedFuture(Map.of());
+        return node -> roll.thenCompose(answers -> {
+            RollCall.Answer answer = answers.get(node);
+            return answer != null
+                    ? CompletableFuture.completedFuture(answer.result())
+                    : client.withTimeout(patienceFor.apply(Math.max(1, nodes.size() - answers.size())))
+                            .callAsync(node, operation, body);
+        });
+    }
+
+    private Duration patience(int calls) {
+        return PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(calls));
     }
 
     private HawserClient patientFor(Collection<Integer> nodes) {
-        return client.withTimeout(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+        return client.withTimeout(patience(nodes.size()));
     }
 
     /** As of the latest routes that have been proved to the client. */
@@ -150,22 +184,23 @@ public final class AdminClient {
 
     /** At one node, or with 0 at any. */
     public CompletableFuture<DirectoryMark> mark(int node) {
-        return mark(node, new byte[0]);
+        return client.withTimeout(PATIENCE).callAsync(node, MARK, new byte[0]).thenApply(AdminClient::readMark);
     }
 
     /**
-     * It fails unless that copy is on the node's disk, where a power loss cannot take it back, and holds {@code known} if
+     * Asks these nodes. Each fails unless its copy is on its disk, where a power loss cannot take it back, and holds {@code known} if
      * that is given.
      */
-    public CompletableFuture<DirectoryMark> storedMark(int node, Optional<LogPosition> known) {
+    public IntFunction<CompletableFuture<DirectoryMark>> storedMarks(Collection<Integer> nodes,
+            Optional<LogPosition> known) {
         WireWriter body = new WireWriter().bool(known.isPresent());
         known.ifPresent(position -> position.write(body));
-        return mark(node, body.toBytes());
+        var ask = askEach(nodes, MARK, body.toBytes(), _ -> PATIENCE);
+        return node -> ask.apply(node).thenApply(AdminClient::readMark);
     }
 
-    private CompletableFuture<DirectoryMark> mark(int node, byte[] body) {
-        return client.withTimeout(PATIENCE).callAsync(node, MARK, body)
-                .thenApply(bytes -> WireReader.leading(bytes, DirectoryMark::read));
+    private static DirectoryMark readMark(byte[] bytes) {
+        return WireReader.leading(bytes, DirectoryMark::read);
     }
 
     /** A member's position at an index of the directory's log. Empty from one that is below the second level. */

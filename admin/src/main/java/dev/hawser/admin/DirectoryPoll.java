@@ -47,12 +47,19 @@ public record DirectoryPoll(AdminClient calls) {
 
     /** Fetches the directory only if it differs from {@code known}. */
     public CompletableFuture<Result> take(@Nullable DirectoryView known) {
+        return fetch(known).thenApply(result -> {
+            calls.confirmed = result.confirmed() ? result.view() : null;
+            return result;
+        });
+    }
+
+    private CompletableFuture<Result> fetch(@Nullable DirectoryView known) {
         if (known == null) {
             return calls.directoryAt(0).thenCompose(first -> compare(first));
         }
         return compare(known).thenCompose(
                 result -> result.answering().isEmpty()
-                        ? take(null)
+                        ? fetch(null)
                         : CompletableFuture.completedFuture(result));
     }
 

@@ -46,7 +46,7 @@ public final class Spread {
     public boolean await(Predicate<Set<Integer>> fewEnough, Deadline deadline) throws InterruptedException {
         do {
             Set<Integer> asked = unheard;
-            unheard = without(asked, Calls.await(Answers.until(asked, node -> calls.storedMark(node, position),
+            unheard = without(asked, Calls.await(Answers.until(asked, calls.storedMarks(asked, position),
                     marks -> fewEnough.test(without(asked, marks)), Duration.ZERO)).given());
         } while (!fewEnough.test(unheard) && deadline.pause());
         return fewEnough.test(unheard);

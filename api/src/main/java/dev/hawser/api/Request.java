@@ -170,11 +170,12 @@ public sealed interface Request {
     record Call(String key, String operation, byte[] body) implements Request {
         public static final String RECEIPT = "receipt";
         private static final List<String> QUERIES = List.of("status", "directory", "directory-version",
-                "directory-mark", "genesis", "outcome", "tenants", "tenant-states", "removals", "access", "credentials",
+                "directory-mark", "roll-call", "genesis", "outcome", "tenants", "tenant-states", "removals", "access",
+                "credentials",
                 "audit", "next-keys", "level-consent", "peer-hints",
                 RECEIPT);
         private static final List<String> RECOVERY = List.of("status", "directory", "directory-version",
-                "directory-mark", "genesis", "announce", "vouch", "peer-hints");
+                "directory-mark", "roll-call", "genesis", "announce", "vouch", "peer-hints");
 
         /** Whether asking twice is the same as asking once, so that it may be sent again. */
         public boolean isQuery() {

@@ -12,6 +12,7 @@ import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
 import dev.hawser.engine.directory.Publisher;
+import dev.hawser.engine.directory.RollCallTree;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.liveness.Vitals;
@@ -76,6 +77,7 @@ public final class Engine {
     private final DirectoryWriter directoryWriter;
     private final DirectoryReporter directoryReporter;
     private final Endorser endorser;
+    private final RollCallTree rollCalls;
     private final Publisher publisher;
     private final Archiver archiver;
     private final Inbound inbound;
@@ -119,8 +121,9 @@ public final class Engine {
         publisher = new Publisher(loop, shards, sync);
         archiver = new Archiver(shards, proofs, publisher);
         endorser = new Endorser(loop, flusher, directoryWriter);
+        rollCalls = new RollCallTree(loop, flusher, failureDetector);
         inbound = new Inbound(shards, proofs, catchUp, new Credits(loop, flusher, copyMeter), sync, directoryWriter,
-                archiver);
+                archiver, rollCalls);
         vouching = new Vouching(shards, flusher, proofs, boot);
         reporter = new Reporter(loop, hosted, failureDetector, requestHandler, directoryReporter, copyMeter);
         dutyCycle = new DutyCycle(loop, flusher, linger, catchUp, failureDetector, this::tick);
@@ -165,6 +168,7 @@ public final class Engine {
             directoryWriter.eachSecond();
             directoryReporter.eachSecond();
             publisher.eachSecond();
+            rollCalls.eachSecond();
             archiver.eachSecond();
             vouching.eachSecond();
             balancer.eachSecond();
@@ -268,6 +272,10 @@ public final class Engine {
             }
         });
         return result;
+    }
+
+    public RollCallTree rollCalls() {
+        return rollCalls;
     }
 
     public CompletableFuture<NodeReport> report() {

@@ -3,6 +3,7 @@ package dev.hawser.engine;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
+import dev.hawser.engine.directory.RollCallTree;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.CatchUp;
@@ -36,11 +37,13 @@ final class Inbound {
     private final DirectorySync sync;
     private final DirectoryWriter directoryWriter;
     private final Archiver archiver;
+    private final RollCallTree rollCalls;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
-            DirectoryWriter directoryWriter, Archiver archiver) {
+            DirectoryWriter directoryWriter, Archiver archiver, RollCallTree rollCalls) {
+        this.rollCalls = rollCalls;
         this.archiver = archiver;
         this.shards = shards;
         this.catchUp = catchUp;
@@ -146,6 +149,8 @@ final class Inbound {
             case Message.Credit credit -> catchUp.onCredit(from, credit.id(), credit.sliceBytes());
             case Message.Pull pull -> sync.onPull(from, pull.after());
             case Message.Report report -> directoryWriter.onReport(from, report);
+            case Message.RollCall call -> rollCalls.onCall(from, call);
+            case Message.RollAnswer answer -> rollCalls.onAnswer(answer);
             case Message.Vouched vouched -> shards.host.remember(vouched.vouch());
         }
         return null;

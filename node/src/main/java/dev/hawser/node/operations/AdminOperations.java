@@ -73,6 +73,7 @@ public final class AdminOperations {
 
     public static void register(NodeContext node, Operations operations) {
         AdminOperations admin = new AdminOperations(node);
+        RollCalls.register(node, operations);
         operations.registerForAdmins(AdminClient.STATUS, (_, _) -> new Reply.Result(admin.status().encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,
                 PROVISIONER);
@@ -172,7 +173,7 @@ public final class AdminOperations {
                 : result(engine.signer().seal(Change.RaiseLevel.digest(directory.cluster(), order, level))::write);
     }
 
-    /** A body asks for {@link AdminClient#storedMark}. */
+    /** A body asks for {@link AdminClient#storedMarks}. */
     private Reply mark(byte[] body) {
         DirectoryView view = view();
         int self = node.config().node();

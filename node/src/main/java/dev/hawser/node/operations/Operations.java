@@ -28,6 +28,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The named operations that {@link Request.Call} reaches. Each call has a virtual thread, so a handler may block. */
 public final class Operations {
@@ -77,6 +78,14 @@ public final class Operations {
     public Reply callAsAdmin(String operation, byte[] body) throws Exception {
         return Objects.requireNonNull(handlers.get(operation)).call(new Credential(0, 0, Access.ADMIN, Set.of(), ""),
                 new Request.Call("", operation, body));
+    }
+
+    /** Runs a brief operation that came by way of a peer. Null unless the credential is in force. */
+    @Nullable
+    Reply callAs(Request.Call call) {
+        Credential credential = directory.authenticate(call.key());
+        Handler handler = handlers.get(call.operation());
+        return credential == null || handler == null ? null : run(handler, credential, call);
     }
 
     /** For admins, and for credentials of these roles. */
@@ -150,7 +159,7 @@ public final class Operations {
         } else {
             Running running = new Running(reservation, threads.bulk(reservation.payer()));
             Thread.startVirtualThread(() -> reply.accept(keep(call, reservation,
-                    ScopedValue.where(RUNNING, running).call(() -> run(handler, credential, call)))));
+                    ScopedValue.where(RUNNING, running).call(() -> run(withStack(handler), credential, call)))));
         }
     }
 
@@ -163,9 +172,15 @@ public final class Operations {
                 : reservation.refusal(Resource.BYTES);
     }
 
+    private static Handler withStack(Handler handler) {
+        return (credential, call) -> {
+            reserve(Resource.BYTES, CALL_BYTES);
+            return handler.call(credential, call);
+        };
+    }
+
     private Reply run(Handler handler, Credential credential, Request.Call call) {
         try {
-            reserve(Resource.BYTES, CALL_BYTES);
             return handler.call(credential, call);
         } catch (RequestRefusedException e) {
             return e.failure();

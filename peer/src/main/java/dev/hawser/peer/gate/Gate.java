@@ -176,6 +176,8 @@ public final class Gate {
             // These claim nothing.
             case Message.Probe _,Message.Resign _,Message.RepairRequest _,Message.RunRepairRequest _,Message.Pull _ ->
                 null;
+            // The node that answers checks the credential, and the operator the seal.
+            case Message.RollCall _,Message.RollAnswer _ -> null;
             // These only pace a copy.
             case Message.SliceEnd _,Message.Credit _ -> null;
             // The directory checks these, since each depends on the state that the one before it leaves.

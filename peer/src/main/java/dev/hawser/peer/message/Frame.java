@@ -22,6 +22,8 @@ import dev.hawser.peer.message.Message.RepairRequest;
 import dev.hawser.peer.message.Message.RepairResponse;
 import dev.hawser.peer.message.Message.Report;
 import dev.hawser.peer.message.Message.Resign;
+import dev.hawser.peer.message.Message.RollAnswer;
+import dev.hawser.peer.message.Message.RollCall;
 import dev.hawser.peer.message.Message.RunRepairRequest;
 import dev.hawser.peer.message.Message.SliceEnd;
 import dev.hawser.peer.message.Message.StandAside;
@@ -32,6 +34,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.SealedBatch;
@@ -139,6 +142,8 @@ public record Frame(Hash cluster, List<Message> messages) {
                 m.control().write(start(51, m, out));
                 m.checkpoint().write(out);
             }
+            case RollCall m -> m.id().write(out.u8(56)).bytes(m.question());
+            case RollAnswer m -> m.id().write(out.u8(57)).bytes(m.answer());
             case Pull m -> out.u8(12).number(m.after());
             case Deltas m -> out.u8(13).list(m.deltas(), Delta::write);
             case Vouched m -> m.vouch().write(out.u8(14));
@@ -186,6 +191,8 @@ public record Frame(Hash cluster, List<Message> messages) {
             case 49 -> new CertifySeal(Shards.read(in), ArchiveStatement.read(in), Seal.read(in));
             case 50 -> new BaseOffer(Shards.read(in), ArchiveCertificate.read(in));
             case 51 -> new LinkedBaseOffer(Shards.read(in), entries.readBatch(in), Checkpoint.read(in));
+            case 56 -> new RollCall(Id128.read(in), in.bytes());
+            case 57 -> new RollAnswer(Id128.read(in), in.bytes());
             default -> null;
         };
     }

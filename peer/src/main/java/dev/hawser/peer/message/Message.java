@@ -3,6 +3,7 @@ package dev.hawser.peer.message;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.Run;
@@ -178,6 +179,16 @@ public sealed interface Message {
         @Override
         public int entryWeight() {
             return deltas.stream().mapToInt(Delta::weight).sum();
+        }
+    }
+
+    /** An operator's question, which each node passes to its other peers. It carries its own credential. From level 2. */
+    record RollCall(Id128 id, byte[] question) implements Message {}
+
+    /** One node's sealed answer, on its way back along the {@link RollCall}'s path. From level 2. */
+    record RollAnswer(Id128 id, byte[] answer) implements Message {
+        public int weight() {
+            return 128 + answer.length;
         }
     }
 

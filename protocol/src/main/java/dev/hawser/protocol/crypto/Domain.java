@@ -42,6 +42,7 @@ public enum Domain {
     BASE("hw2.base"),
     ARCHIVED("hw2.archived"),
     NAMED_ORDER("hw2.named-order"),
+    ROLL_CALL("hw2.roll-call"),
     TENANT_ID("hw2.tenant-id"),
     WARRANT("hw2.warrant"),
     CHECKED("hw1.checked");

@@ -1,0 +1,73 @@
+package dev.hawser.admin;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
+import dev.hawser.protocol.crypto.Domain;
+import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.crypto.Signer;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One question for many nodes, which the operator gives to one of them.
+ *
+ * @param nonce new each time, so that no earlier answer will do
+ * @param nodes those that are to answer
+ */
+public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body) {
+    public static final String CALL = "roll-call";
+    /** They change nothing, and the nodes that carry the answers learn nothing of a tenant. */
+    public static final Set<String> OPERATIONS = Set.of(AdminClient.STATUS, AdminClient.VERSION, AdminClient.MARK,
+            AdminClient.NEXT_KEYS);
+
+    /** A node's result or refusal, and its seal on that and the question. */
+    public record Answer(byte[] reply, Seal seal) {
+        public byte[] encode() {
+            WireWriter out = new WireWriter().bytes(reply);
+            seal.write(out);
+            return out.toBytes();
+        }
+
+        public static Answer decode(byte[] bytes) {
+            return WireReader.whole(bytes, in -> new Answer(in.bytes(), Seal.read(in)));
+        }
+
+        /** Throws the refusal, if it is one. */
+        byte[] result() {
+            return WireReader.whole(reply, in -> {
+                if (in.bool()) {
+                    return in.bytes();
+                }
+                throw Calls.failure(in.choice(List.of(ErrorCode.values())), in.string());
+            });
+        }
+    }
+
+    public Answer answer(Signer signer, Reply reply) {
+        byte[] encoded = (reply instanceof Reply.Failure refusal
+                ? new WireWriter().bool(false).u8(refusal.code().ordinal()).string(refusal.message())
+                : new WireWriter().bool(true).bytes(((Reply.Result) reply).body())).toBytes();
+        return new Answer(encoded, signer.seal(digest(signer.cluster(), encoded)));
+    }
+
+    Hash digest(Hash cluster, byte[] reply) {
+        return Sha256
+                .of(nonce.write(cluster.write(Domain.ROLL_CALL.begin())).string(operation).bytes(body).bytes(reply));
+    }
+
+    public WireWriter write(WireWriter out) {
+        return nonce.write(out).bytes(nodes.toByteArray()).string(operation).bytes(body);
+    }
+
+    public static RollCall read(WireReader in) {
+        RollCall call = new RollCall(Id128.read(in), BitSet.valueOf(in.bytes()), in.string(), in.bytes());
+        WireReader.require(OPERATIONS.contains(call.operation), "no roll call may ask that");
+        return call;
+    }
+}
