@@ -5,9 +5,15 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the directory in a few bytes, by which copies are compared without fetching them. */
 public record DirectoryMark(int node, long version, int tenants, Hash topology) {
+    private record Digested(Topology topology, Hash digest) {}
+
+    /** A command that waits asks for the same mark again and again, and 600 nodes make half a megabyte. */
+    private static volatile @Nullable Digested last;
+
     public static DirectoryMark of(int node, DirectoryView view) {
         return new DirectoryMark(node, view.version(), view.tenants(), digest(view.topology()));
     }
@@ -16,10 +22,16 @@ public record DirectoryMark(int node, long version, int tenants, Hash topology) 
         return digest(view.topology()).equals(topology);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A topology is replaced when it changes, and is too large to compare.
     private static Hash digest(Topology topology) {
-        WireWriter out = new WireWriter();
-        topology.write(out);
-        return Sha256.of(out);
+        Digested known = last;
+        if (known == null || known.topology != topology) {
+            WireWriter out = new WireWriter();
+            topology.write(out);
+            known = new Digested(topology, Sha256.of(out));
+            last = known;
+        }
+        return known.digest;
     }
 
     public void write(WireWriter out) {

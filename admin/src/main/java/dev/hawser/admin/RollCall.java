@@ -2,9 +2,11 @@ package dev.hawser.admin;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.crypto.SealChecker;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
@@ -12,7 +14,9 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One question for many nodes, which the operator gives to one of them.
@@ -56,7 +60,23 @@ public record RollCall(Id128 nonce, BitSet nodes, String operation, byte[] body)
         return new Answer(encoded, signer.seal(digest(signer.cluster(), encoded)));
     }
 
-    Hash digest(Hash cluster, byte[] reply) {
+    /** From the reply of the node that gathered them. */
+    public static List<Answer> answersIn(byte[] gathered) {
+        return WireReader.whole(gathered, in -> in.list(1 << 20, each -> Answer.decode(each.bytes())));
+    }
+
+    /** By node, the answers to this question that a key in force has sealed. */
+    public Map<Integer, Answer> genuine(List<Answer> answers, Hash cluster, Topology topology) {
+        SealChecker checker = new SealChecker(cluster,
+                epoch -> epoch < topology.authorities().size() ? topology.authorities().get(epoch).key() : null);
+        return answers.parallelStream().filter(answer -> {
+            int node = answer.seal.node();
+            return topology.hasNode(node) && answer.seal.signer().rank() >= topology.node(node).keyFloor()
+                    && checker.verifies(answer.seal, digest(cluster, answer.reply));
+        }).collect(Collectors.toMap(answer -> answer.seal.node(), answer -> answer, (first, _) -> first));
+    }
+
+    private Hash digest(Hash cluster, byte[] reply) {
         return Sha256
                 .of(nonce.write(cluster.write(Domain.ROLL_CALL.begin())).string(operation).bytes(body).bytes(reply));
     }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
@@ -39,8 +40,8 @@ final class Rotation {
         }
     }
 
-    /** Keeps an order inside one entry's limit, even with the longest chains of cross-certificates. */
-    private static final int KEYS_PER_ORDER = 80;
+    /** Keeps an order inside one entry's limit. Each order has every node and client check new routes, so few are best. */
+    private static final int ORDER_BYTES = 768 << 10;
     private static final int MOST_UNRECORDED_KEYS = 1000;
 
     private final Admin admin;
@@ -88,9 +89,10 @@ final class Rotation {
     /** Orders a new key for each of the nodes that answers. {@link #await} does so for any that answers later. */
     void start(ClusterStatus status, List<Integer> nodes) throws InterruptedException {
         Map<Integer, KeyRequest> next = Admin.await(admin.calls().callEach(
-                nodes.stream().filter(status.reports()::containsKey).toList(), "next-keys", KeyRequest::decode))
+                nodes.stream().filter(status.reports()::containsKey).toList(), AdminClient.NEXT_KEYS,
+                KeyRequest::decode))
                 .given();
-        List<Change> changes = new ArrayList<>();
+        List<Change.IssueKey> changes = new ArrayList<>();
         for (int id : nodes) {
             NodeEntry node = status.topology().node(id);
             KeyRequest request = next.get(id);
@@ -109,8 +111,9 @@ final class Rotation {
                 changes.add(new Change.IssueKey(issued));
             }
         }
-        for (int from = 0; from < changes.size(); from += KEYS_PER_ORDER) {
-            admin.order(changes.subList(from, Math.min(changes.size(), from + KEYS_PER_ORDER)));
+        int keysPerOrder = ORDER_BYTES / changes.stream().mapToInt(each -> each.key().encode().length).max().orElse(1);
+        for (int from = 0; from < changes.size(); from += keysPerOrder) {
+            admin.order(changes.subList(from, Math.min(changes.size(), from + keysPerOrder)));
         }
     }
 
@@ -145,16 +148,28 @@ final class Rotation {
         return retirement;
     }
 
+    private List<Integer> onOldKeys(Topology topology) {
+        return goals.entrySet().stream().filter(goal -> topology.node(goal.getKey()).keyFloor() < goal.getValue())
+                .map(Map.Entry::getKey).toList();
+    }
+
+    /** The directory alone shows this, so the nodes are left in peace while they change their connections. */
+    private void awaitNewKeys(Deadline deadline, Terminal terminal) throws InterruptedException {
+        List<Integer> nodes;
+        do {
+            nodes = onOldKeys(Waiting.outlast(deadline, admin::directory).topology());
+            terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size() + " nodes");
+        } while (!nodes.isEmpty() && unissued.isEmpty() && deadline.pause());
+    }
+
     /** Waits until the rotation is finished, or the time is up. */
     Remaining await(Deadline deadline, Terminal terminal) throws InterruptedException {
+        awaitNewKeys(deadline, terminal);
         while (true) {
             ClusterStatus status = Waiting.outlast(deadline, admin::status);
             List<Integer> late = unissued.stream().filter(status.reports()::containsKey).toList();
             start(status, late);
-            Topology topology = status.topology();
-            List<Integer> nodes = goals.entrySet().stream()
-                    .filter(goal -> topology.node(goal.getKey()).keyFloor() < goal.getValue()).map(Map.Entry::getKey)
-                    .toList();
+            List<Integer> nodes = onOldKeys(status.topology());
             List<Integer> shards = status.shardsHonouringOldKeys(goals::containsKey);
             terminal.progress("new keys in use on " + (goals.size() - nodes.size()) + " of " + goals.size()
                     + " nodes; " + Names.count(shards.size(), "shard") + " yet to retire old ones");

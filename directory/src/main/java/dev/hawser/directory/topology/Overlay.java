@@ -1,6 +1,7 @@
 package dev.hawser.directory.topology;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Set;
  */
 public final class Overlay {
     private static final int SEEDS = 5;
+    private static final Comparator<Integer> SHUFFLE = Comparator.comparingLong(Overlay::scramble);
 
     private Overlay() {}
 
@@ -24,9 +26,9 @@ public final class Overlay {
             return Set.copyOf(ring.subList(Math.max(0, ring.size() - SEEDS), ring.size()));
         }
         Set<Integer> neighbours = new HashSet<>();
-        addAdjacent(ring, node, neighbours);
-        ring.sort(Comparator.comparingLong(Overlay::scramble));
-        addAdjacent(ring, node, neighbours);
+        addAdjacent(ring, Comparator.naturalOrder(), node, neighbours);
+        ring.sort(SHUFFLE);
+        addAdjacent(ring, SHUFFLE, node, neighbours);
         neighbours.remove(node);
         return neighbours;
     }
@@ -34,7 +36,7 @@ public final class Overlay {
     /** How many of these links lie between each member and the nearest of {@code goals}. */
     public static Map<Integer, Integer> distances(Topology topology, List<Integer> goals) {
         List<Integer> byId = topology.members().stream().map(NodeEntry::id).toList();
-        List<Integer> shuffled = byId.stream().sorted(Comparator.comparingLong(Overlay::scramble)).toList();
+        List<Integer> shuffled = byId.stream().sorted(SHUFFLE).toList();
         Map<Integer, Integer> distances = new HashMap<>();
         Set<Integer> reached = new HashSet<>(goals);
         reached.retainAll(byId);
@@ -42,8 +44,8 @@ public final class Overlay {
             Set<Integer> next = new HashSet<>();
             for (int node : reached) {
                 distances.put(node, distance);
-                addAdjacent(byId, node, next);
-                addAdjacent(shuffled, node, next);
+                addAdjacent(byId, Comparator.naturalOrder(), node, next);
+                addAdjacent(shuffled, SHUFFLE, node, next);
             }
             next.removeAll(distances.keySet());
             reached = next;
@@ -51,8 +53,8 @@ public final class Overlay {
         return distances;
     }
 
-    private static void addAdjacent(List<Integer> ring, int node, Set<Integer> into) {
-        int at = ring.indexOf(node);
+    private static void addAdjacent(List<Integer> ring, Comparator<Integer> order, int node, Set<Integer> into) {
+        int at = Math.max(-1, Collections.binarySearch(ring, node, order));
         into.add(ring.get((at + 1) % ring.size()));
         into.add(ring.get(Math.floorMod(at - 1, ring.size())));
     }

@@ -13,6 +13,9 @@ public final class SealChecker {
 
     private record Checked(Hash root, KeyCertificate signer, byte[] signature) {}
 
+    /** Each rotation brings a key of every node, and most are never seen again. */
+    private static final int MOST_KEYS = 2048;
+
     /** A flush's statements arrive in order, so each shares its signature and most of its path with the one before. */
     private static final class Recent implements Seal.Branches {
         private record Branch(Hash left, Hash right, Hash parent) {}
@@ -91,6 +94,9 @@ public final class SealChecker {
             if (authority != null
                     && library.verifier(authority).signed(keyCertificate.digest(cluster), keyCertificate.signature())) {
                 verifier = library.verifier(keyCertificate.key());
+                if (enrolled.size() >= MOST_KEYS) {
+                    enrolled.clear();
+                }
                 enrolled.put(keyCertificate, verifier);
             }
         }
