@@ -78,7 +78,8 @@ public final class Node implements NodeContext, AutoCloseable {
 
     /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
     public static Node start(NodeConfig config) throws IOException {
-        return new Node(config, NodeThreads.forOneNode(config.networkThreads()), true, Build.CURRENT,
+        return new Node(config, NodeThreads.forOneNode(config.networkThreads(), config.failureTimeout()), true,
+                Build.CURRENT,
                 System::currentTimeMillis);
     }
 

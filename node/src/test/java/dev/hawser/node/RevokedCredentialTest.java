@@ -20,6 +20,7 @@ import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -80,7 +81,7 @@ class RevokedCredentialTest {
             NodeConfig config = cluster.node(3).config();
             cluster.stopNode(3);
             AtomicLong suspendedMillis = new AtomicLong();
-            try (NodeThreads threads = NodeThreads.forOneNode(1);
+            try (NodeThreads threads = NodeThreads.forOneNode(1, Duration.ZERO);
                     Node node = Node.start(config, threads, () -> System.currentTimeMillis() + suspendedMillis.get())) {
                 Await.until("it serves",
                         () -> call(node, key, "tenants", new WireWriter().string("")) instanceof Reply.Result);

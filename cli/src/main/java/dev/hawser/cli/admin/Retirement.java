@@ -45,6 +45,10 @@ final class Retirement {
     }
 
     private boolean awaitLogs(Deadline deadline) throws InterruptedException {
+        if (spread.unheard().isEmpty()) {
+            electable = Set.of();
+            return true;
+        }
         do {
             ClusterStatus status = admin.status();
             Set<Integer> members = status.shardsHonouringOldKeys(retired::contains).stream()

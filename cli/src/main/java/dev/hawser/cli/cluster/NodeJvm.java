@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,8 +51,14 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
         int patience = crowded()
                 ? Math.ceilDiv(nodes, PROCESSES_PER_CORE * cores)
                 : Math.ceilDiv(nodes, NODES_PER_CORE * cores);
-        return Map.of("cores", String.format(Locale.ROOT, "%.4f", (double) cores / nodes), "failure-timeout",
-                Settings.DEFAULT_FAILURE_MILLIS * patience + "ms");
+        Map<String, String> settings = new HashMap<>(
+                Map.of("cores", String.format(Locale.ROOT, "%.4f", (double) cores / nodes), "failure-timeout",
+                        Settings.DEFAULT_FAILURE_MILLIS * patience + "ms"));
+        if (crowded()) {
+            // A lone leader's followers need no pause of their own, and check one signature where they would check four.
+            settings.put("leader-rate", "1200");
+        }
+        return settings;
     }
 
     int processes() {

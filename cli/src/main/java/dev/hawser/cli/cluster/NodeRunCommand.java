@@ -38,7 +38,7 @@ public final class NodeRunCommand extends HawserCommand {
         }
         EagerClasses.initialise();
         NodeThreads threads = configs.size() == 1
-                ? NodeThreads.forOneNode(configs.getFirst().networkThreads())
+                ? NodeThreads.forOneNode(configs.getFirst().networkThreads(), configs.getFirst().failureTimeout())
                 : NodeThreads.shared(configs.size());
         // It runs after a signal and after a failure alike. The pid files stay locked until the process has gone.
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopNodes));

@@ -21,7 +21,7 @@ class NodeJvmTest {
     @Test
     void onlyCrowdedNodesAreToldTheirShareAndGivenLonger() {
         assertEquals(Map.of(), new NodeJvm(4 * GIB, 1, 5, 1).settings());
-        assertEquals(Map.of("cores", "0.1067", "failure-timeout", "3000ms"),
+        assertEquals(Map.of("cores", "0.1067", "failure-timeout", "3000ms", "leader-rate", "1200"),
                 new NodeJvm(128 * GIB, 32, 300, 1).settings());
         assertEquals(Map.of("cores", "0.0050", "failure-timeout", "7800ms"),
                 new NodeJvm(4 * GIB, 1, 200, 200).settings());

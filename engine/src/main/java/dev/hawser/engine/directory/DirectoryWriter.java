@@ -2,6 +2,7 @@ package dev.hawser.engine.directory;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Endorsements;
 import dev.hawser.directory.records.Reports;
@@ -251,7 +252,7 @@ public final class DirectoryWriter {
     /** Every node pays for every delta, so reports that come in a crowd share one. */
     public void tick() {
         appendFirstOrders();
-        List<byte[]> newKeys = keyReports.takeDue(MAX_WAITING_REPORTS);
+        List<byte[]> newKeys = keyReports.takeDue(Limits.APPEND_EVENTS);
         if (!newKeys.isEmpty()) {
             append(newKeys, _ -> {});
         }

@@ -32,8 +32,6 @@ final class KeyReports {
                         .anyMatch(node -> node.newestRank() > node.keyFloor() && !byNode.containsKey(node.id())))) {
             return List.of();
         }
-        List<byte[]> due = List.copyOf(byNode.values());
-        byNode.clear();
-        return due;
+        return byNode.keySet().stream().limit(most).toList().stream().map(byNode::remove).toList();
     }
 }

@@ -64,6 +64,8 @@ final class Orders {
     /** The gate reads the directory for each frame, so a node refuses the removed one from the order's version on. */
     private static void remove(Admin admin, long second, int removed) throws Exception {
         AdminClient calls = new AdminClient(admin.client());
+        // The first order of a process takes half a second of its own.
+        admin.order(List.of(new Change.Remark("about to remove node " + removed)));
         long before = admin.directory().version();
         time(admin, second, removed, new Change.RemoveNode(removed, before),
                 node -> calls.versions(List.of(node)).join().given().getOrDefault(node, before) > before);

@@ -34,6 +34,9 @@ public final class BenchCommand extends HawserCommand {
 
     private static final double WARM_UP_SECONDS = 10;
     private static final double CLIENT_REQUESTS_A_THREAD = 60_000;
+    /** With many nodes each request leaves in a packet of its own, and on their machine a thread waits among theirs. */
+    private static final double UNBATCHED_REQUESTS_A_THREAD = 2000;
+    private static final double NODES_A_THREAD = 24;
     private static final double HTTP_REQUESTS_A_THREAD = 8000;
     /** Enough connections for requests that take this long. */
     private static final double HTTP_SECONDS_A_REQUEST = 0.02;
@@ -133,11 +136,9 @@ public final class BenchCommand extends HawserCommand {
     private Measurement measure(Profile profile, Measurement.Run run, Workload workload, Part mine)
             throws IOException, InterruptedException {
         double requests = workload.requestsPerSecond() / mine.count();
-        ClientOptions options = ClientOptions.defaults().withTimeout(Duration.ofSeconds(timeout))
-                .withThreads(threads(requests / CLIENT_REQUESTS_A_THREAD))
-                .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 512L << 20));
         // Reports are large, so they keep off the connections that are being timed.
-        try (HawserClient client = HawserClient.connect(profile, options); Admin admin = Admin.connect(profilePath())) {
+        try (Admin admin = Admin.connect(profilePath());
+                HawserClient client = HawserClient.connect(profile, options(requests, admin.client().routes()))) {
             Reply.Routes routes = admin.client().routes();
             Streams streams = streams(admin, client, workload, routes.shards().size(), run.seed());
             Runner runner = new Runner(run, mine, streams, terminal()::progress);
@@ -157,7 +158,7 @@ public final class BenchCommand extends HawserCommand {
             try (HttpDriver http = new HttpDriver(SslContextBuilder.forClient().trustManager(profile.roots()).build(),
                     streams.greeting(),
                     threads(requests / HTTP_REQUESTS_A_THREAD),
-                    options.timeout(), connections != null
+                    Duration.ofSeconds(timeout), connections != null
                             ? connections
                             : Math.clamp((long) (requests * HTTP_SECONDS_A_REQUEST), 32, 2000))) {
                 http.connect(admin.directory().topology().members().stream().map(node -> node.spec().http())
@@ -178,6 +179,13 @@ public final class BenchCommand extends HawserCommand {
         }
         return new Streams(workload, tenants.names(), tenants.locate(client.withKey(key)), key, unique + "-",
                 new Payloads(payloadSeed));
+    }
+
+    private ClientOptions options(double requests, Reply.Routes routes) {
+        double unbatched = Math.min(requests / UNBATCHED_REQUESTS_A_THREAD, routes.nodes().size() / NODES_A_THREAD);
+        return ClientOptions.defaults().withTimeout(Duration.ofSeconds(timeout))
+                .withThreads(threads(Math.max(requests / CLIENT_REQUESTS_A_THREAD, unbatched)))
+                .withMemoryBytes(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16L << 20, 512L << 20));
     }
 
     private int threads(double needed) {

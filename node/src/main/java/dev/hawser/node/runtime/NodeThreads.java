@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,10 +39,11 @@ public final class NodeThreads implements AutoCloseable {
     private final FairExecutor archiveReadsInTurns = new FairExecutor(archiveReads, ARCHIVE_READERS);
     private final ExecutorService keys = pool("hawser-keys", 1);
     private final CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
-    private final PauseMeter pauseMeter = new PauseMeter();
+    private final PauseMeter pauseMeter;
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
-    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes) {
+    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes, Duration failureTimeout) {
+        pauseMeter = new PauseMeter(failureTimeout);
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
         housekeeping = pool("hawser-store", Math.min(nodes, cores));
@@ -56,22 +58,22 @@ public final class NodeThreads implements AutoCloseable {
         bulkInTurns = new FairExecutor(bulk, bulkThreads, new ScanPace(cpuMeter::load, heartbeats));
         var _ = heartbeats.scheduleWithFixedDelay(() -> cpuMeter.sample(System.nanoTime()), 0, CpuMeter.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
-        var _ = heartbeats.scheduleWithFixedDelay(pauseMeter::beat, 0, PauseMeter.PERIOD_NANOS, TimeUnit.NANOSECONDS);
+        var _ = heartbeats.scheduleWithFixedDelay(pauseMeter::beat, 0, pauseMeter.periodNanos, TimeUnit.NANOSECONDS);
     }
 
     /** For a node that has the process to itself. */
-    public static NodeThreads forOneNode(int networkThreads) {
+    public static NodeThreads forOneNode(int networkThreads, Duration failureTimeout) {
         int cores = Runtime.getRuntime().availableProcessors();
         if (cores < ROOMY_CORES) {
             CompilerPriority.lower();
         }
-        return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1);
+        return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1, failureTimeout);
     }
 
     /** For several nodes in one process. They share threads, and nothing that they have verified. */
     public static NodeThreads shared(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes);
+        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes, Duration.ZERO);
     }
 
     /** For clients' sockets, and all handshakes. Nothing that runs here may block. */

@@ -1,13 +1,14 @@
 package dev.hawser.node.runtime;
 
+import java.time.Duration;
+
 /**
  * A clock that stops while this process cannot run, which it tells by the lateness of a timer on the heartbeats' thread. That
  * thread has little to do, so it is late for a signal, a collection, a quota or a hypervisor, and not for a backlog.
  */
 final class PauseMeter {
-    static final long PERIOD_NANOS = 20_000_000;
-    /** A busy machine's scheduler delays a thread by up to about this. */
-    private static final long TOLERANCE_NANOS = 10_000_000;
+    private static final long SHORTEST_PERIOD_NANOS = 20_000_000;
+    private static final int BEATS_A_TIMEOUT = 30;
 
     private record Beat(long overdueAt, long pausedBefore) {
         long pausedBy(long now) {
@@ -15,12 +16,24 @@ final class PauseMeter {
         }
     }
 
-    private volatile Beat last = new Beat(System.nanoTime() + PERIOD_NANOS + TOLERANCE_NANOS, 0);
+    final long periodNanos;
+    private volatile Beat last;
 
-    /** Call it again {@link #PERIOD_NANOS} after each call. */
+    /** A longer timeout needs no finer measure, and hundreds of processes on one machine would feel each other's beats. */
+    PauseMeter(Duration failureTimeout) {
+        periodNanos = Math.max(SHORTEST_PERIOD_NANOS, failureTimeout.toNanos() / BEATS_A_TIMEOUT);
+        last = new Beat(overdueAfter(System.nanoTime()), 0);
+    }
+
+    /** A busy machine's scheduler delays a thread by up to about half a period. */
+    private long overdueAfter(long beat) {
+        return beat + periodNanos * 3 / 2;
+    }
+
+    /** Call it again {@link #periodNanos} after each call. */
     void beat() {
         long now = System.nanoTime();
-        last = new Beat(now + PERIOD_NANOS + TOLERANCE_NANOS, last.pausedBy(now));
+        last = new Beat(overdueAfter(now), last.pausedBy(now));
     }
 
     /** It leaves out a pause that has only just ended, since threads wake in any order. */
