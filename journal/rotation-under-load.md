@@ -9,11 +9,28 @@ such a key, and drops every confirmation that one gave. So each had no connectio
 | Option | |
 |---|---|
 | The client keeps using an old connection while it opens the next | It would believe a retired key. |
+| The node proves its new key on the old connection | No handshake at all. But whoever took the old key from memory has that connection's keys too. |
 | Rotate a zone at a time | Five retirements of 5 s each, and every leader's callers still stop. |
-| A message that tells clients to renew | Smoothest, but a new message, and no help to the last release's clients. |
+| A message that tells clients to renew | Smoothest, but a new message, and no help to the last release's clients. Added [later](#asking-before-closing). |
 | **The node closes its old connections one by one, and only then reports that the new key is in use** | Chosen. Each caller pays one handshake, and no lease lapses. |
 
 [On 60 boxes](sixty-boxes.md) the rotation's worst second fell from a p99 of 3,850 ms to 635 to 1,270 in five runs, and it took 18 to 22 s in place of 15.
 
 The report is what retires the old key, so a rotation takes up to 9 s longer. A revocation waits for nothing. A connection that has given an order is left to the old sweep, since the command that
 rotates may be using it.
+
+## Asking before closing
+
+A closed connection loses its requests in flight. Until the next is open, an append goes to another member, is sent back, and waits for its retry. At 18 connections a second that
+can touch 4% of a node's appends, which is enough to set the p99. So the node now asks first, with a reply that older clients ignore, and closes a second later. The client
+sends on the old connection until the new one is open, and judges every reply by the older key until that connection has drained.
+
+Two sets of five one-core boxes ran side by side at the customer's load, one with each build, and rotated twice. The p99 is the median second's, in ms.
+
+| | The 25 s before | The rotation's first 11 s: first; second | Worst second: first; second |
+|---|---|---|---|
+| Closing | 28 | 80; 89 | 224; 319 |
+| Asking | 43 | 103; 67 | 786; 160 |
+
+**Against each set's quiet p99 that is 2.4 and 1.6 times, in place of about 3, but the boxes differed and it is one run.** The first rotation's worst second came before any caller had moved far. In those 1.5 s a node makes its keys and TLS contexts, shakes hands 16 times with
+its peers, and compiles some 130 methods: about 250 ms of a core that had 20 to 30% to spare. The slowest box had no idle time and lost 16% to its host. A node now replaces its links one by one, over two seconds.
