@@ -159,6 +159,9 @@ public interface Store extends StoreReads, AutoCloseable {
      */
     List<String> streams(int shard, Id128 tenantId, byte[] from, int limit);
 
+    /** False for a while after an upgrade, when {@link #streams} would leave some out. Any thread may ask. */
+    boolean listsAllStreams();
+
     /** Reads an entry, or returns null if there is none. May wait for the disk, and throw {@link DamagedException}. */
     @Nullable
     Entry entry(int shard, long index);

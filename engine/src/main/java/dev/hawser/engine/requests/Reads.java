@@ -103,6 +103,11 @@ final class Reads {
 
     /** From any thread. */
     void streams(HostedShard shard, PendingRead pending, Request.Streams request, Tenant tenant) {
+        if (!loop.store.listsAllStreams()) {
+            pending.answer(Reply.Failure.of(ErrorCode.UNAVAILABLE,
+                    "this node has been upgraded, and is still finding its streams' names; list them later"));
+            return;
+        }
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
                 () -> inTurn(shard, pending, history -> StreamLists.page(history, request, tenant, pending)),
                 shard::refusal));

@@ -347,6 +347,11 @@ public final class WatchedStore implements Store {
     }
 
     @Override
+    public boolean listsAllStreams() {
+        return store.listsAllStreams();
+    }
+
+    @Override
     public @Nullable EntryView view(int shard, long index) {
         return store.view(shard, index);
     }

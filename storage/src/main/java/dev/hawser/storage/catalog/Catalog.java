@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas and notes that the log holds. New writes and replayed ones change it through the same methods. */
@@ -39,9 +40,19 @@ public final class Catalog {
             garbageEstimator.write(out.list(directoryRecords, (directoryRecord, to) -> to.number(directoryRecord)));
         }
 
-        static Image read(WireReader in) {
-            return new Image(in.number(), in.smallNumber(), in.list(Integer.MAX_VALUE, StoredReplica.Image::read),
-                    in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in));
+        /** {@code earlier} says that a release before streams' names and trimming wrote it. */
+        static Image read(WireReader in, boolean earlier) {
+            return new Image(in.number(), in.smallNumber(),
+                    in.list(Integer.MAX_VALUE, from -> StoredReplica.Image.read(from, earlier)),
+                    in.list(Integer.MAX_VALUE, WireReader::number), GarbageEstimator.Image.read(in, earlier));
+        }
+
+        /** Makes each uncommitted run's summary again, given its shard. */
+        public Image withBatches(BiFunction<Integer, BatchSummary, BatchSummary> remade) {
+            return new Image(address, nextIncarnation,
+                    replicas.stream().map(replica -> replica.withBatches(batch -> remade.apply(replica.shard(), batch)))
+                            .toList(),
+                    directoryRecords, garbageEstimator);
         }
     }
 

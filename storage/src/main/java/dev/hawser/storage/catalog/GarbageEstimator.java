@@ -26,8 +26,8 @@ public final class GarbageEstimator {
             }
         }
 
-        static Image read(WireReader in) {
-            Image image = new Image(in.number(), in.smallNumber(), new int[in.smallNumber()]);
+        static Image read(WireReader in, boolean earlier) {
+            Image image = new Image(in.number(), earlier ? 0 : in.smallNumber(), new int[in.smallNumber()]);
             Arrays.setAll(image.owners, _ -> in.smallNumber() - 1);
             return image;
         }

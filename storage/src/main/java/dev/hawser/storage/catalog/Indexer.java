@@ -8,6 +8,7 @@ import dev.hawser.storage.index.Index;
 import dev.hawser.storage.index.IndexFiles;
 import dev.hawser.storage.index.LiveRows;
 import dev.hawser.storage.index.Memtable;
+import dev.hawser.storage.index.NameBackfill;
 import dev.hawser.storage.index.TableLayout;
 import dev.hawser.storage.log.LogFiles;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class Indexer {
     private final Disk disk;
     private final LogFiles log;
     private final IndexFiles files;
+    private final int memtableRows;
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
     /** The moment that the index files add up to, if any. */
     private Catalog.@Nullable Image covered;
@@ -33,17 +35,22 @@ public final class Indexer {
     private LiveRows liveRows = new LiveRows(0);
     private volatile long manifestAddress;
     private volatile boolean writing;
+    /** Null once the index has every stream's name. */
+    private volatile @Nullable NameBackfill backfill;
 
     public Indexer(Disk disk, LogFiles log, DiskState state, StoreSettings settings) {
         this.disk = disk;
         this.log = log;
-        index = new Index(settings.memtableEvents());
+        memtableRows = settings.memtableEvents();
+        index = new Index(memtableRows);
         files = new IndexFiles(disk, state, index, log.identity().secret(), settings);
     }
 
     public void load(Manifest manifest, long checkBytes) throws IOException {
         files.load(manifest.tables(), checkBytes);
         covered = manifest.catalog();
+        Long namesFrom = manifest.namesFrom();
+        backfill = namesFrom == null ? null : new NameBackfill(index, files, namesFrom, memtableRows);
         adopt(manifest);
     }
 
@@ -75,7 +82,9 @@ public final class Indexer {
     /** Returns whether it did anything. A snapshot must not describe records that a crash could still lose. */
     public boolean persistStep(long synced) throws IOException {
         if (manifestIsStale && covered != null) {
-            Manifest manifest = new Manifest(covered, files.layouts(), log.inventory(covered.address()));
+            NameBackfill naming = backfill;
+            Manifest manifest = new Manifest(covered, files.layouts(), log.inventory(covered.address()),
+                    naming == null ? null : naming.resumeAt());
             manifest.save(disk, log.identity());
             manifestIsStale = false;
             adopt(manifest);
@@ -106,6 +115,20 @@ public final class Indexer {
             files.deleteAllBut(manifestTables);
         }
         return true;
+    }
+
+    public boolean hasAllNames() {
+        return backfill == null;
+    }
+
+    /** Returns whether it did anything. */
+    public boolean nameStep(NameBackfill.FirstAppends firstAppends) throws IOException {
+        NameBackfill naming = backfill;
+        if (naming != null && naming.step(firstAppends)) {
+            backfill = naming.isDone() ? null : naming;
+            manifestIsStale = true;
+        }
+        return naming != null;
     }
 
     public boolean mergesAreLate() {

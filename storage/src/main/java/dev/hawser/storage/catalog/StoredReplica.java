@@ -16,6 +16,7 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What the store knows of one replica besides its index. The recorder changes it; any thread may locate entries. */
@@ -33,8 +34,8 @@ public final class StoredReplica {
             out.number(firstSample).number(endSample);
         }
 
-        static Pending read(WireReader in) {
-            return new Pending(BatchSummary.read(in), in.smallNumber(), in.smallNumber());
+        static Pending read(WireReader in, boolean earlier) {
+            return new Pending(BatchSummary.read(in, !earlier), in.smallNumber(), in.smallNumber());
         }
     }
 
@@ -65,10 +66,15 @@ public final class StoredReplica {
             out.number(start.trimmed).number(start.address).number(start.baseAt);
         }
 
-        static Image read(WireReader in) {
+        static Image read(WireReader in, boolean earlier) {
             return new Image(Shards.read(in), in.smallNumber(), LogPosition.read(in), in.number(), in.number(),
-                    in.number(), in.bool(), in.list(Integer.MAX_VALUE, Pending::read),
-                    new Start(in.number(), in.number(), in.number()));
+                    in.number(), in.bool(), in.list(Integer.MAX_VALUE, from -> Pending.read(from, earlier)),
+                    earlier ? Start.ORIGIN : new Start(in.number(), in.number(), in.number()));
+        }
+
+        Image withBatches(UnaryOperator<BatchSummary> remade) {
+            return new Image(shard, incarnation, committed, committedAt, controlAt, hardStateAt, lostData, tail.stream()
+                    .map(run -> new Pending(remade.apply(run.batch), run.firstSample, run.endSample)).toList(), start);
         }
     }
 

@@ -19,6 +19,7 @@ import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.storage.catalog.Catalog;
+import dev.hawser.storage.catalog.Indexer;
 import dev.hawser.storage.catalog.StoredReplica;
 import dev.hawser.storage.disk.Disk;
 import dev.hawser.storage.disk.DiskState;
@@ -45,6 +46,7 @@ public final class LogStore implements Store {
     private final Disk disk;
     private final DiskState state;
     private final Catalog catalog;
+    private final Indexer indexer;
     private final Index index;
     private final Log log;
     private final Background background;
@@ -63,7 +65,8 @@ public final class LogStore implements Store {
         state = new DiskState(disk, settings.reserveBytes(), host.onProgress());
         Recovery recovery = Recovery.run(disk, files, state, settings);
         catalog = recovery.catalog();
-        index = recovery.indexer().index;
+        indexer = recovery.indexer();
+        index = indexer.index;
         recovered = recovery.replicas();
         log = new Log(files, recovery.end(), settings, state, host.writer(), this::onSynced);
         background = new Background(disk, files, log, recovery, state, settings, host);
@@ -298,6 +301,11 @@ public final class LogStore implements Store {
     @Override
     public List<String> streams(int shard, Id128 tenantId, byte[] from, int limit) {
         return reader.streams(shard, tenantId, from, limit);
+    }
+
+    @Override
+    public boolean listsAllStreams() {
+        return indexer.hasAllNames();
     }
 
     @Override

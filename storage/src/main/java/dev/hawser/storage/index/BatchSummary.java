@@ -168,9 +168,9 @@ public record BatchSummary(long firstIndex, int entries, long[] words, long[] na
         LongStream.concat(Arrays.stream(words), Arrays.stream(names)).forEach(out::i64);
     }
 
-    public static BatchSummary read(WireReader in) {
+    public static BatchSummary read(WireReader in, boolean withNames) {
         BatchSummary batch = new BatchSummary(in.number(), in.smallNumber(), new long[in.smallNumber()],
-                new long[in.smallNumber()]);
+                new long[withNames ? in.smallNumber() : 0]);
         Arrays.setAll(batch.words, _ -> in.i64());
         Arrays.setAll(batch.names, _ -> in.i64());
         return batch;

@@ -121,7 +121,8 @@ public final class Index {
             View searched = view;
             List<NameScan.Source> sources = new ArrayList<>();
             searched.memtables.forEach(memtable -> sources.add(memtable.names));
-            searched.tables.forEach(table -> sources.add(table.section(Section.NAMES).new Cursor()));
+            searched.tables.stream().map(table -> table.section(Section.NAMES)).filter(names -> names.rows() > 0)
+                    .forEach(names -> sources.add(names.new Cursor()));
             try {
                 return NameScan.names(sources, incarnation, tenantId, from, limit);
             } catch (IllegalStateException unmapped) {

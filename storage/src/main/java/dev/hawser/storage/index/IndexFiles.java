@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ public final class IndexFiles {
     /** By level. The lowest goes first, since it removes the most files for the least work. */
     private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
     private @Nullable TableBuilder writing;
+    private @Nullable TableBuilder naming;
     private long nextId;
     /** By these, no file is mostly dead. */
     private @Nullable LiveRows purgedFor;
@@ -110,8 +112,26 @@ public final class IndexFiles {
         return true;
     }
 
+    /** As {@link #stepWrite}, for a file that holds only names. */
+    boolean stepWrite(NewNames names) throws IOException {
+        TableBuilder builder = naming;
+        if (builder == null) {
+            builder = start(0, section -> section == Section.NAMES ? names.count() : 0,
+                    section -> section == Section.NAMES ? names.inOrder() : _ -> false);
+        }
+        naming = null;
+        IndexTable table = step(builder);
+        if (table == null) {
+            naming = builder;
+            return false;
+        }
+        index.replace(Stream.concat(Stream.of(table), index.tables().stream()).toList(), null);
+        return true;
+    }
+
     private List<TableBuilder> builders() {
-        return Stream.concat(Stream.ofNullable(writing), merges.values().stream().map(Merge::builder)).toList();
+        return Stream.concat(Stream.of(writing, naming).filter(Objects::nonNull),
+                merges.values().stream().map(Merge::builder)).toList();
     }
 
     /** Starts the merges that are due and have room, and returns whether any is under way. */

@@ -27,9 +27,7 @@ final class IndexTable {
     }
 
     void checkAll() {
-        for (TableSection section : sections) {
-            section.checkAll();
-        }
+        layout.sections().forEach(section -> section(section).checkAll());
     }
 
     void close() {

@@ -22,6 +22,10 @@ final class NewNames implements NameScan.Source {
         return count.get();
     }
 
+    boolean fits(long[] rows) {
+        return count.get() * NameRows.WORDS + rows.length <= added.length;
+    }
+
     void add(int incarnation, long[] rows) {
         for (int at = 0; at < rows.length; at += NameRows.WORDS) {
             int to = count.get() * NameRows.WORDS;

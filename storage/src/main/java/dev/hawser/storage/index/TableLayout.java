@@ -3,6 +3,7 @@ package dev.hawser.storage.index;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -13,7 +14,7 @@ import java.util.regex.Pattern;
  *
  * @param level how many merges its rows have been through
  * @param room by section, the rows that there is room for
- * @param rows by section, the rows that there are
+ * @param rows by section, the rows that there are. A file of an earlier release ends before {@link Section#NAMES}.
  */
 public record TableLayout(long id, int level, long[] room, long[] rows) {
     static final int FILTER_WORDS = 6;
@@ -30,9 +31,21 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
         return NAME.matcher(name).matches();
     }
 
+    List<Section> sections() {
+        return Section.ALL.subList(0, room.length);
+    }
+
+    long rows(Section section) {
+        return section.ordinal() < rows.length ? rows[section.ordinal()] : 0;
+    }
+
+    private long room(Section section) {
+        return section.ordinal() < room.length ? room[section.ordinal()] : 0;
+    }
+
     /** One more bucket follows these, to say where the last one's rows end. */
     long buckets(Section section) {
-        return room[section.ordinal()] / BUCKET_KEYS + 1;
+        return room(section) / BUCKET_KEYS + 1;
     }
 
     long bucketsAt(Section section) {
@@ -44,13 +57,13 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
     }
 
     long endOf(Section section) {
-        long end = rowsAt(section) + Math.ceilDiv(room[section.ordinal()], GROUP_ROWS) * groupBytes(section);
+        long end = rowsAt(section) + Math.ceilDiv(room(section), GROUP_ROWS) * groupBytes(section);
         return Math.ceilDiv(end, BUCKET_BYTES) * BUCKET_BYTES;
     }
 
     /** Where the sections end, and their {@link Parity} begins. */
     long sectionBytes() {
-        return endOf(Section.ALL.getLast());
+        return endOf(sections().getLast());
     }
 
     long fileBytes() {
@@ -76,14 +89,21 @@ public record TableLayout(long id, int level, long[] room, long[] rows) {
     }
 
     public void write(WireWriter out) {
-        out.number(id).number(level);
+        out.number(room.length).number(id).number(level);
         for (int i = 0; i < room.length; i++) {
             out.number(room[i]).number(rows[i]);
         }
     }
 
     public static TableLayout read(WireReader in) {
-        int sections = Section.ALL.size();
+        return read(in, in.smallNumber());
+    }
+
+    public static TableLayout readWithoutNames(WireReader in) {
+        return read(in, Section.NAMES.ordinal());
+    }
+
+    private static TableLayout read(WireReader in, int sections) {
         TableLayout layout = new TableLayout(in.number(), in.smallNumber(), new long[sections], new long[sections]);
         for (int i = 0; i < sections; i++) {
             layout.room[i] = in.number();

@@ -39,7 +39,7 @@ final class TableSection {
         buckets = layout.buckets(section);
         bucketsAt = layout.bucketsAt(section);
         rowsAt = layout.rowsAt(section);
-        rows = layout.rows()[section.ordinal()];
+        rows = layout.rows(section);
     }
 
     long rows() {
@@ -114,6 +114,16 @@ final class TableSection {
             long[] row = last != null && Arrays.compare(last, key) < 0 && number + 1 < rows ? row(++number) : null;
             last = row != null && Arrays.compare(row, key) >= 0 ? row : seek(key);
             return last != null && last[0] == key[0] && last[1] == key[1] ? last : null;
+        }
+
+        /** The least row at or above a key, whatever its first words, or null. */
+        long @Nullable [] atLeast(long[] key) {
+            long[] row = seek(key);
+            if (row != null) {
+                return row;
+            }
+            long next = firstRow(bucketAt(TableLayout.bucketOf(key[0], buckets) + 1));
+            return next < rows ? row(next) : null;
         }
 
         /** Looks only in the key's bucket. */

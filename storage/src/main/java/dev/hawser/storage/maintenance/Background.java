@@ -45,6 +45,7 @@ public final class Background {
     private final Patches patches;
     private final Log log;
     private final Scrubber scrubber;
+    private final Namer namer;
     private final List<Job> jobs;
     private final SerialTask task;
     private final AtomicBoolean ticked = new AtomicBoolean();
@@ -61,11 +62,12 @@ public final class Background {
         mender = new Mender(disk, files, log, recovered, this::wake);
         compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
         scrubber = new Scrubber(disk, files, log, settings, mender);
+        namer = new Namer(log, recovered, mender);
         jobs = List.of(new Job(() -> indexer.index.isLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
                 new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
                 new Job(() -> indexer.mergesAreLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
                 new Job(() -> Urgency.REDUNDANCY, mender::step), new Job(this::urgencyOfCompaction, compactor::step),
-                new Job(() -> Urgency.UPKEEP, scrubber::step));
+                new Job(() -> Urgency.MOVE, namer::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);
     }
 
@@ -126,6 +128,7 @@ public final class Background {
             mender.onTick();
             compactor.onTick();
             scrubber.onTick();
+            namer.onTick();
         }
         for (Job job : jobs) {
             try {

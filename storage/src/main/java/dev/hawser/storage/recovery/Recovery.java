@@ -50,13 +50,14 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         if (manifest != null && files.stillHolds(manifest.segments())) {
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
-                return new Attempt(disk, files, settings, indexer, manifest, Map.of()).run(knownDurable);
+                return new Attempt(disk, files, settings, indexer, withNames(manifest, files), Map.of())
+                        .run(knownDurable);
             } catch (IndexDamagedException | DamagedException | InternalError e) {
                 indexer.close();
             }
         }
         Manifest.delete(disk);
-        Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of());
+        Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of(), null);
         try {
             Attempt first = new Attempt(disk, files, settings, new Indexer(disk, files, state, settings), nothing,
                     Map.of());
@@ -71,6 +72,19 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
             throw new IOException("the disk that holds " + disk + " changes what is read from it (" + e.getMessage()
                     + "); replace it", e);
         }
+    }
+
+    /** An earlier release's uncommitted runs lack their streams' names, and are in no file in which to look for them. */
+    private static Manifest withNames(Manifest manifest, LogFiles files) {
+        if (manifest.namesFrom() == null) {
+            return manifest;
+        }
+        BatchReader batches = new BatchReader(files.identity().cluster(), new LogReader(files));
+        Catalog.Image catalog = manifest.catalog().withBatches(
+                (shard, batch) -> batch.isControl() || batch.isSpilled()
+                        ? batch
+                        : batches.whole(shard, batch.spilled()));
+        return new Manifest(catalog, manifest.tables(), manifest.segments(), manifest.namesFrom());
     }
 
     private static final class Attempt {
