@@ -131,8 +131,13 @@ public final class Indexer {
         return naming != null;
     }
 
-    public boolean mergesAreLate() {
-        return files.mergesAreLate();
+    /** Whether a memtable's file has fallen behind the rows that are added. From any thread, as is the next. */
+    public boolean writeIsLate() {
+        return index.isLate() || files.writeIsLate();
+    }
+
+    public boolean mergeIsLate() {
+        return files.mergeIsLate();
     }
 
     public void close() throws IOException {

@@ -3,6 +3,7 @@ package dev.hawser.storage.index;
 import dev.hawser.api.Cursor;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.storage.Store;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,18 @@ import org.jspecify.annotations.Nullable;
  * and {@link IndexFiles} moves rows from memtables to files. A lookup may throw {@link IndexDamagedException}.
  */
 public final class Index {
-    /** Smaller memtables are allocated on the spot. */
+    /** Smaller memtables are allocated on the spot, until there is one to recycle. */
     private static final int LEAST_SPARE_ROWS = 32 << 10;
 
     /** Everything to search, newest first. Only the first memtable changes. */
-    private record View(List<Memtable> memtables, List<IndexTable> tables) {}
+    private record View(List<Memtable> memtables, List<IndexTable> tables, long frozenRows) {
+        /** Whether all that was read from its memtables until now is true. */
+        boolean isIntact() {
+            VarHandle.acquireFence();
+            // They are recycled oldest first.
+            return !memtables.getLast().isRecycled();
+        }
+    }
 
     private final int memtableRows;
     private volatile View view;
@@ -24,16 +32,19 @@ public final class Index {
 
     public Index(int memtableRows) {
         this.memtableRows = memtableRows;
-        view = new View(List.of(new Memtable(memtableRows)), List.of());
-        prepareSpare();
+        view = new View(List.of(new Memtable(memtableRows)), List.of(), 0);
+        spare = memtableRows >= LEAST_SPARE_ROWS ? new Memtable(memtableRows) : null;
     }
 
     private Index(List<Memtable> memtables) {
         memtableRows = 0;
-        view = new View(memtables, List.of());
+        view = new View(memtables, List.of(), 0);
     }
 
-    /** The newest rows, for one lookup that must touch no file. A row that it finds is the one that this would find. */
+    /**
+     * The newest rows, for one lookup that must touch no file. A row that it finds is the one that this would find, and it
+     * may miss any.
+     */
     public Index inMemory() {
         return new Index(view.memtables);
     }
@@ -61,15 +72,25 @@ public final class Index {
         }
         List<Memtable> memtables = new ArrayList<>(view.memtables);
         memtables.addFirst(fresh);
-        view = new View(List.copyOf(memtables), view.tables);
+        view = new View(List.copyOf(memtables), view.tables, rowsAdded());
         return memtables.get(1);
     }
 
-    /** Clearing a large memtable takes milliseconds, which the log's writer cannot spare. */
-    void prepareSpare() {
-        if (spare == null && memtableRows >= LEAST_SPARE_ROWS) {
-            spare = new Memtable(memtableRows);
+    /**
+     * Takes a memtable that {@link #replace} has forgotten. Clearing one takes milliseconds, which the loop cannot spare, and
+     * new arrays of that size would soon have the collector mark the whole heap.
+     */
+    void recycle(Memtable written) {
+        Memtable emptied = written.recycle();
+        if (emptied.capacity == memtableRows) {
+            spare = emptied;
         }
+    }
+
+    /** Since the start, in all sections. From another thread than the one that adds, it may be a little behind. */
+    long rowsAdded() {
+        View now = view;
+        return now.frozenRows + now.memtables.getFirst().rows();
     }
 
     /** Whether a second memtable waits for its file. A third would hold writes back. */
@@ -90,7 +111,7 @@ public final class Index {
     synchronized void replace(List<IndexTable> tables, @Nullable Memtable written) {
         List<Memtable> memtables = new ArrayList<>(view.memtables);
         memtables.remove(written);
-        view = new View(List.copyOf(memtables), List.copyOf(tables));
+        view = new View(List.copyOf(memtables), List.copyOf(tables), view.frozenRows);
     }
 
     public @Nullable Location locate(int incarnation, long index) {
@@ -124,7 +145,10 @@ public final class Index {
             searched.tables.stream().map(table -> table.section(Section.NAMES)).filter(names -> names.rows() > 0)
                     .forEach(names -> sources.add(names.new Cursor()));
             try {
-                return NameScan.names(sources, incarnation, tenantId, from, limit);
+                List<String> names = NameScan.names(sources, incarnation, tenantId, from, limit);
+                if (searched.isIntact()) {
+                    return names;
+                }
             } catch (IllegalStateException unmapped) {
                 requireMerged(searched, unmapped);
             }
@@ -136,7 +160,12 @@ public final class Index {
         while (true) {
             View searched = view;
             try {
-                return search(searched, section, first, second, version, row) ? row : null;
+                boolean found = search(searched, section, first, second, version, row);
+                if (searched.isIntact()) {
+                    return found ? row : null;
+                } else if (searched.equals(view)) {
+                    return null; // Only that of inMemory() stays behind.
+                }
             } catch (IllegalStateException unmapped) {
                 requireMerged(searched, unmapped);
             }

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,16 @@ public final class IndexFiles {
     private static final int PURGE = Integer.MAX_VALUE;
     private static final int PURGE_SAMPLES = 32;
 
-    private record Merge(List<IndexTable> inputs, TableBuilder builder) {}
+    /**
+     * However little time there is to spare, a merge copies so many rows for each that is added. Every file that waits for it
+     * slows every lookup, and one that fell far behind would have to catch up all at once.
+     */
+    private static final int MERGED_PER_ADDED = 3;
+    /** The same for a memtable's file, which is then done well before the next memtable is full. */
+    private static final int WRITTEN_PER_ADDED = 2;
+
+    /** {@code began} is {@link Index#rowsAdded} at its start. */
+    private record Merge(List<IndexTable> inputs, TableBuilder builder, long began) {}
 
     private final Disk disk;
     private final DiskState state;
@@ -33,10 +41,14 @@ public final class IndexFiles {
     private final long secret;
     private final int mergeWidth;
     private final int stepRows;
-    /** By level. The lowest goes first, since it removes the most files for the least work. */
+    /** By level. Unless one is late the lowest goes first, since it removes the most files for the least work. */
     private final NavigableMap<Integer, Merge> merges = new TreeMap<>();
     private @Nullable TableBuilder writing;
     private @Nullable TableBuilder naming;
+    private long writingBegan;
+    /** The next step of each kind is late once {@link Index#rowsAdded} has passed these. */
+    private volatile long writeDueAt = Long.MAX_VALUE;
+    private volatile long mergeDueAt = Long.MAX_VALUE;
     private long nextId;
     /** By these, no file is mostly dead. */
     private @Nullable LiveRows purgedFor;
@@ -98,17 +110,20 @@ public final class IndexFiles {
             TableBuilder builder = writing;
             if (builder == null) {
                 builder = start(0, memtable::count, memtable::sorted);
+                writingBegan = index.rowsAdded();
             }
             writing = null; // A step that fails abandons its builder.
+            writeDueAt = Long.MAX_VALUE;
             IndexTable table = step(builder);
             if (table == null) {
                 writing = builder;
+                writeDueAt = writingBegan + builder.steps() * stepRows / WRITTEN_PER_ADDED;
                 return false;
             }
             tables.addFirst(table);
         }
         index.replace(tables, memtable);
-        index.prepareSpare();
+        index.recycle(memtable);
         return true;
     }
 
@@ -184,25 +199,48 @@ public final class IndexFiles {
                 && state.hasRoomFor(2 * inputs.stream().mapToLong(table -> table.layout.fileBytes()).sum())) {
             merges.put(key, new Merge(inputs,
                     start(level, section -> inputs.stream().mapToLong(table -> table.section(section).rows()).sum(),
-                            section -> new MergedRows(section, inputs, live))));
+                            section -> new MergedRows(section, inputs, live)),
+                    index.rowsAdded()));
         }
     }
 
-    /** Whether a level has filled again while it waits to be merged. Each file that is left slows every lookup. */
-    public boolean mergesAreLate() {
-        List<IndexTable> tables = index.tables();
-        int run = 2 * mergeWidth;
-        return IntStream.rangeClosed(0, tables.size() - run)
-                .anyMatch(at -> tables.get(at).layout.level() == tables.get(at + run - 1).layout.level());
+    /** From any thread. */
+    public boolean writeIsLate() {
+        return isPast(writeDueAt);
+    }
+
+    /** From any thread. */
+    public boolean mergeIsLate() {
+        return isPast(mergeDueAt);
+    }
+
+    private boolean isPast(long dueAt) {
+        return dueAt != Long.MAX_VALUE && index.rowsAdded() > dueAt;
+    }
+
+    /** A purge only gives space back, and is never late. */
+    private long dueAt(Map.Entry<Integer, Merge> keyed) {
+        Merge merge = keyed.getValue();
+        return keyed.getKey() == PURGE
+                ? Long.MAX_VALUE
+                : merge.began + merge.builder.steps() * stepRows / MERGED_PER_ADDED;
     }
 
     /** Takes a merge a little further, and returns whether that has changed the set of files. */
     public boolean stepMerge() throws IOException {
-        Map.Entry<Integer, Merge> lowest = merges.pollFirstEntry();
-        Merge merge = lowest.getValue();
+        int key = merges.entrySet().stream().filter(each -> isPast(dueAt(each))).findFirst()
+                .orElseGet(merges::firstEntry).getKey();
+        try {
+            return stepMerge(key, Objects.requireNonNull(merges.remove(key)));
+        } finally {
+            mergeDueAt = merges.entrySet().stream().mapToLong(this::dueAt).min().orElse(Long.MAX_VALUE);
+        }
+    }
+
+    private boolean stepMerge(int key, Merge merge) throws IOException {
         IndexTable merged = step(merge.builder);
         if (merged == null) {
-            merges.put(lowest.getKey(), merge);
+            merges.put(key, merge);
             return false;
         }
         List<IndexTable> tables = new ArrayList<>(index.tables());

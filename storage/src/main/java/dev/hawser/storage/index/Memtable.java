@@ -1,11 +1,13 @@
 package dev.hawser.storage.index;
 
+import java.lang.invoke.VarHandle;
+
 /** The newest index rows, in a few flat arrays that the garbage collector need not trace. */
 public final class Memtable {
     static final int BYTES_PER_ROW = 170;
 
     final NewNames names;
-    private final int capacity;
+    final int capacity;
     private final long[] slots;
     private final long[] versions;
     private final long[] events;
@@ -18,6 +20,7 @@ public final class Memtable {
     /** Stored, so that the compiler keeps the reads whose cache misses are meant to overlap. */
     @SuppressWarnings("UnusedVariable")
     private int peeked;
+    private volatile boolean recycled;
 
     Memtable(int capacity) {
         this.capacity = capacity;
@@ -29,6 +32,33 @@ public final class Memtable {
         versionHash = new RowHash(versions, Section.VERSIONS.words, 3);
         headHash = new RowHash(versions, Section.VERSIONS.words, 2);
         eventHash = new RowHash(events, Section.EVENTS.words, 2);
+    }
+
+    private Memtable(Memtable old) {
+        capacity = old.capacity;
+        names = old.names.recycle();
+        slots = old.slots;
+        versions = old.versions;
+        events = old.events;
+        slotHash = old.slotHash.clear();
+        versionHash = old.versionHash.clear();
+        headHash = old.headHash.clear();
+        eventHash = old.eventHash.clear();
+    }
+
+    /** An empty one in the same arrays. A reader of this one may then see anything, and must ask {@link #isRecycled}. */
+    Memtable recycle() {
+        recycled = true;
+        VarHandle.storeStoreFence();
+        return new Memtable(this);
+    }
+
+    boolean isRecycled() {
+        return recycled;
+    }
+
+    long rows() {
+        return slotCount + 2L * eventCount + names.count();
     }
 
     boolean fits(BatchSummary batch) {

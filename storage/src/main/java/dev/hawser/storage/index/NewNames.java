@@ -15,7 +15,17 @@ final class NewNames implements NameScan.Source {
     private int sortedCount;
 
     NewNames(int capacity) {
-        added = new long[capacity * NameRows.WORDS];
+        this(new long[capacity * NameRows.WORDS]);
+    }
+
+    private NewNames(long[] added) {
+        this.added = added;
+    }
+
+    /** An empty one in the same array. This one stays as its readers have sorted it, which may be incomplete. */
+    synchronized NewNames recycle() {
+        count.set(sortedCount);
+        return new NewNames(added);
     }
 
     int count() {

@@ -3,6 +3,7 @@ package dev.hawser.storage.index;
 import dev.hawser.storage.disk.Checksums;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /** Finds rows of a memtable by key. One thread adds; a reader that finds a row sees all that was written before it. */
 final class RowHash {
@@ -21,6 +22,11 @@ final class RowHash {
         this.rowWords = rowWords;
         this.hasThirdWord = keyWords == 3;
         cells = new int[Integer.highestOneBit(4 * (rows.length / rowWords) - 1)];
+    }
+
+    RowHash clear() {
+        Arrays.fill(cells, 0);
+        return this;
     }
 
     /** Reads the cell at which {@link #put} will start, and returns what it holds. */

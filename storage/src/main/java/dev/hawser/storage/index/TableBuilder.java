@@ -27,6 +27,7 @@ final class TableBuilder {
     /** Once all rows are written. */
     private @Nullable IndexTable table;
     private long stripesDone;
+    private long steps;
 
     TableBuilder(Disk disk, TableLayout layout, long secret, Function<Section, Rows> source) throws IOException {
         this.disk = disk;
@@ -36,9 +37,14 @@ final class TableBuilder {
         output = disk.open(layout.name(), Disk.Access.CACHED);
     }
 
+    long steps() {
+        return steps;
+    }
+
     /** Copies so many rows, and returns the table if that completes it. */
     @Nullable
     IndexTable step(int mostRows) throws IOException {
+        steps++;
         for (int copied = 0; copied < mostRows; copied++) {
             if (writer == null || rows == null) {
                 if (!sections.hasNext()) {

@@ -63,9 +63,9 @@ public final class Background {
         compactor = new Compactor(disk, files, log, recovered, state, settings, mender);
         scrubber = new Scrubber(disk, files, log, settings, mender);
         namer = new Namer(log, recovered, mender);
-        jobs = List.of(new Job(() -> indexer.index.isLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
+        jobs = List.of(new Job(() -> indexer.writeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, () -> persist(host)),
                 new Job(() -> Urgency.REDUNDANCY, patches::saveOne),
-                new Job(() -> indexer.mergesAreLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
+                new Job(() -> indexer.mergeIsLate() ? Urgency.BLOCKING : Urgency.INDEX, indexer::mergeStep),
                 new Job(() -> Urgency.REDUNDANCY, mender::step), new Job(this::urgencyOfCompaction, compactor::step),
                 new Job(() -> Urgency.MOVE, namer::step), new Job(() -> Urgency.UPKEEP, scrubber::step));
         task = new SerialTask(host.background(), state, this::step);
@@ -102,7 +102,7 @@ public final class Background {
     }
 
     public void onSynced() {
-        if (indexer.awaitsSync() || compactor.isWaitingForSync()) {
+        if (indexer.awaitsSync() || indexer.writeIsLate() || indexer.mergeIsLate() || compactor.isWaitingForSync()) {
             task.wake();
         }
     }
