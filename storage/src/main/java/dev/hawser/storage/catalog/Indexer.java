@@ -70,7 +70,7 @@ public final class Indexer {
     }
 
     /** Whether the oldest frozen memtable is yet to be begun, which the next sync may allow. */
-    public boolean awaitsSync() {
+    private boolean awaitsSync() {
         return hasFrozen() && !writing;
     }
 
@@ -131,9 +131,9 @@ public final class Indexer {
         return naming != null;
     }
 
-    /** Whether a memtable's file has fallen behind the rows that are added. From any thread, as is the next. */
+    /** Whether a memtable's file is yet to be begun, or has fallen behind the rows that are added. From any thread. */
     public boolean writeIsLate() {
-        return index.isLate() || files.writeIsLate();
+        return awaitsSync() || index.isLate() || files.writeIsLate();
     }
 
     public boolean mergeIsLate() {

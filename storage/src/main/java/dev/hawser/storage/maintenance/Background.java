@@ -102,7 +102,7 @@ public final class Background {
     }
 
     public void onSynced() {
-        if (indexer.awaitsSync() || indexer.writeIsLate() || indexer.mergeIsLate() || compactor.isWaitingForSync()) {
+        if (indexer.writeIsLate() || indexer.mergeIsLate() || compactor.isWaitingForSync()) {
             task.wake();
         }
     }
