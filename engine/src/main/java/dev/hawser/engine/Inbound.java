@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     /** A turn of the loop ends only between tasks, so a long frame is split. */
     private static final int MESSAGES_PER_TASK = 32;
-    /** Reading a thread's clock is a system call, which a short frame is spared. */
+    /** Reading a thread's clock is a system call, so only long frames are timed, and only while history is arriving. */
     private static final int TIMED_FRAME_BYTES = 16 << 10;
+    private static final long TIMED_NANOS = 2_000_000_000;
 
     private final Loop loop;
     private final Gate gate;
@@ -40,6 +41,7 @@ final class Inbound {
     private final RollCallTree rollCalls;
     private final AtomicLong waitingBytes = new AtomicLong();
     private long longestWaitNanos;
+    private volatile long timedUntil;
 
     Inbound(ShardSet shards, Proofs proofs, CatchUp catchUp, Credits credits, DirectorySync sync,
             DirectoryWriter directoryWriter, Archiver archiver, RollCallTree rollCalls) {
@@ -51,6 +53,7 @@ final class Inbound {
         this.sync = sync;
         this.directoryWriter = directoryWriter;
         loop = shards.loop;
+        timedUntil = loop.now();
         limiter = new BadSignatureLimiter(loop.platform::nanos);
         gate = new Gate(loop.self(), loop.directory, proofs, loop.counters.rejections(), limiter);
     }
@@ -65,7 +68,7 @@ final class Inbound {
 
     void receive(Peer from, ByteBuffer frame) {
         int encodedBytes = frame.remaining();
-        boolean mayHoldSlice = encodedBytes >= TIMED_FRAME_BYTES;
+        boolean mayHoldSlice = encodedBytes >= TIMED_FRAME_BYTES && timedUntil - loop.platform.nanos() > 0;
         long began = mayHoldSlice ? loop.platform.cpuNanos() : 0;
         List<Verified> passed = gate.admit(from, frame);
         long frameNanos = mayHoldSlice ? loop.platform.cpuNanos() - began : 0;
@@ -102,6 +105,7 @@ final class Inbound {
             long began = history == 0 ? 0 : loop.platform.cpuNanos();
             dispatch(verified);
             if (history > 0) {
+                timedUntil = loop.now() + TIMED_NANOS;
                 credits.took(verified.from().node(), gateNanos * history / bytes + loop.platform.cpuNanos() - began,
                         history);
             }

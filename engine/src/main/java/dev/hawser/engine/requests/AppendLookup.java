@@ -20,9 +20,11 @@ record AppendLookup(long committed, long version, boolean repeats) {
     static AppendLookup of(History history, HostedShard shard, UnsequencedAppend unsequenced,
             @Nullable AppendLookup earlier) {
         long committed = shard.committed();
+        long version = history.head(shard.id, unsequenced.streamKey()).version();
+        // Ids are each stream's own, so a stream without events has none.
         boolean repeats = (earlier != null && earlier.repeats)
-                || history.holdsAnyOf(shard.id, unsequenced, earlier == null ? 0 : earlier.committed);
-        return new AppendLookup(committed, history.head(shard.id, unsequenced.streamKey()).version(), repeats);
+                || (version > 0 && history.holdsAnyOf(shard.id, unsequenced, earlier == null ? 0 : earlier.committed));
+        return new AppendLookup(committed, version, repeats);
     }
 
     /** From any thread. Damage, and what needs the archive, are left for the loop to find. */
