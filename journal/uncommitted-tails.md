@@ -40,3 +40,24 @@ default is an eighth of the heap or less. An alarm says so, and the setting lift
 **The hot path.** A small append onto a short tail is not counted, so an ordinary entry touches no new object.
 
 The simulator gives every node a ration of about 500 entries, so that its catch-ups meet the limit.
+
+## The leader's own tail
+
+Committed history came to travel in [runs](copying-in-runs.md), which cost a follower 350 bytes for 64 entries. Uncommitted entries still came singly, since a log can be cut only at
+a seal. But a member that has filled its ration can be elected, and its followers then need that ration and one entry more. A thief's seed (812000321, at the time) stalled a shard for good in that way.
+
+| Option | Why, or why not |
+|---|---|
+| A larger ration for entries of earlier terms | Whoever takes the larger tail can be elected with it. |
+| Spill single entries too | Their positions would need an index on the disk that can be cut. |
+| Join only what is a whole window behind the leader's end | A liar's tail need not be committed however long it is, so the cut is needed anyway. |
+| **Join uncommitted entries, and cut a run by replacing it** | Chosen. A tail that fitted any leader singly takes a 45th of that in its followers. |
+
+The follower stores the part that it keeps as one record, so a crash leaves either that or the run. It goes on reporting that part as synced, since its ack may have committed it and a fresh read
+relies on that. The same mends an older weakness: a liar that gave one member a run, and the others only its beginning, left that member stuck for good.
+
+The simulator's rule that runs hold only committed entries went. `UncommittedRunsTest` stalls without the change, and catches five planted bugs. Our first version of it passed without the change too, because a
+follower takes one more message past its ration, and that held the whole tail.
+
+**Left.** A member still needs 350 bytes for each run, and 250 for each entry over 16 KiB. And if a base ends inside a run that must be cut, the member waits for the next base. That needs a volume that ended
+at its size limit, so another follows.

@@ -58,7 +58,8 @@ final class Follower implements Role {
             return null;
         }
         List<SealedBatch> fresh = withoutHeld(batches);
-        Rejection rejection = fresh.isEmpty() ? null : check(from, fresh);
+        RunSplit split = fresh.isEmpty() ? null : RunSplit.of(log, batches, fresh);
+        Rejection rejection = fresh.isEmpty() ? null : check(from, fresh, split);
         if (rejection != null) {
             return rejection;
         }
@@ -69,8 +70,11 @@ final class Follower implements Role {
             replica.ackSoon();
         }
         agreed = Math.max(agreed, batches.getLast().last().index());
-        for (SealedBatch batch : fresh) {
+        long stillSynced = split == null ? 0 : Math.min(log.syncedIndex(), fresh.getFirst().firstIndex() - 1);
+        for (SealedBatch batch : split == null ? fresh : split.batches()) {
             replica.append(batch);
+            // Entries that are written again are on the disk throughout, and a fresh read may count on them.
+            log.markSynced(stillSynced, log.cuts());
             if (!free) {
                 replica.charge(from.node(), batch.last().index(), TailBudget.bytes(batch));
             }
@@ -191,7 +195,7 @@ final class Follower implements Role {
         return room;
     }
 
-    private @Nullable Rejection check(Peer from, List<SealedBatch> batches) {
+    private @Nullable Rejection check(Peer from, List<SealedBatch> batches, @Nullable RunSplit split) {
         Entry first = batches.getFirst().first();
         LogPosition before = log.position(first.index() - 1);
         if (before == null || !first.follows(before)) {
@@ -199,7 +203,8 @@ final class Follower implements Role {
             return Rejection.BROKEN_CHAIN;
         }
         if (first.index() <= log.lastIndex()) {
-            Rejection conflict = checkReplacement(from, batches);
+            Rejection conflict = checkReplacement(from, batches, split == null ? before.index() : split.cutAfter());
+            conflict = conflict == null && split != null ? split.checkSealer(log) : conflict;
             if (conflict != null) {
                 return conflict;
             }
@@ -222,9 +227,8 @@ final class Follower implements Role {
     }
 
     /** Entries give way only to a chain that reaches a later term than theirs: its election proves them uncommitted. */
-    private @Nullable Rejection checkReplacement(Peer from, List<SealedBatch> batches) {
+    private @Nullable Rejection checkReplacement(Peer from, List<SealedBatch> batches, long before) {
         SealedBatch batch = batches.getFirst();
-        long before = batch.first().index() - 1;
         for (Entry theirs : batch.entries()) {
             LogPosition mine = log.position(theirs.index());
             if (mine != null && !mine.equals(theirs.position()) && mine.term() == theirs.term()
@@ -234,7 +238,7 @@ final class Follower implements Role {
                     // A retired key's holder may have fed this replica before it knew. The leader's newer key is not
                     // to blame, and overrules an uncommitted tail once the directory shows the retirement.
                     return host.membership().keyFloor(from.node()) > signedHead.seal().signer().rank()
-                            && log.canCutAfter(before)
+                            && cutsAfter(before)
                                     ? null
                                     : Rejection.CONFLICT;
                 }
@@ -246,7 +250,7 @@ final class Follower implements Role {
                 return Rejection.EQUIVOCATION;
             }
         }
-        if (!log.canCutAfter(before)) {
+        if (!cutsAfter(before)) {
             return Rejection.CONFLICT;
         }
         if (batches.getLast().last().term() <= log.lastTerm() && !isForged(batch.first())) {
@@ -254,6 +258,15 @@ final class Follower implements Role {
             return Rejection.CONFLICT;
         }
         return null;
+    }
+
+    /** A cut inside a run needs that run's entries again, under another seal. */
+    private boolean cutsAfter(long index) {
+        boolean can = log.canCutAfter(index);
+        if (!can && index > log.committedIndex()) {
+            askResend(log.beforeRunOf(index));
+        }
+        return can;
     }
 
     /**

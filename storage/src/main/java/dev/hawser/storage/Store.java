@@ -172,7 +172,7 @@ public interface Store extends StoreReads, AutoCloseable {
 
     /**
      * Reads the entries from an index to the next place where runs end, as one run. Returns null if they make none, as
-     * when they are uncommitted or damaged: {@link #run} then serves. May wait for the disk.
+     * when they are damaged or only some are committed: {@link #run} then serves. May wait for the disk.
      */
     @Nullable
     Run copy(int shard, long from);

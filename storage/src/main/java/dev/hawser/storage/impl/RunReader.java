@@ -14,7 +14,6 @@ import dev.hawser.storage.log.LogRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +40,20 @@ final class RunReader {
         return locations.size() < 2 ? null : gather(shard, locations);
     }
 
-    /** A log is cut only where a seal is, so entries are joined only once they are committed. */
+    /** Uncommitted entries are joined too, so that a long tail fits a peer, but never to committed ones. */
     private List<Location> locate(int shard, long from) {
         StoredReplica replica = catalog.replica(shard);
         long end = Math.ceilDiv(from, runEntries) * runEntries;
-        BatchSummary pending = reader.pending(shard, from);
-        if (pending != null) {
-            return LongStream.rangeClosed(from, Math.min(end, pending.lastIndex()))
-                    .mapToObj(reader.batches.whole(shard, pending)::location).toList();
-        }
-        boolean joins = replica != null && end <= replica.committed().index();
+        long committed = replica == null ? 0 : replica.committed().index();
+        boolean joins = replica != null && end <= (from > committed ? replica.lastIndex() : committed);
         List<Location> locations = new ArrayList<>();
+        BatchSummary pending = null;
         for (long index = from; index <= end; index++) {
             Location location = reader.locateRun(shard, index);
+            if (location != null && location.position().index() != index) {
+                pending = pending != null && pending.lastIndex() >= index ? pending : readBack(shard, index);
+                location = pending == null ? null : pending.location(index);
+            }
             if (location == null || isTooLarge(location)
                     || !(joins || index == from || location.address() == locations.getFirst().address())) {
                 break;
@@ -61,6 +61,12 @@ final class RunReader {
             locations.add(location);
         }
         return locations;
+    }
+
+    /** The spilled run that holds an entry, or null if that has just been committed or replaced. */
+    private @Nullable BatchSummary readBack(int shard, long index) {
+        BatchSummary kept = reader.pending(shard, index);
+        return kept == null ? null : reader.batches.whole(shard, kept);
     }
 
     /** A location's length may include a seal. */
