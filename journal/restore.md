@@ -29,7 +29,8 @@ bundle carries a *seed*, which it writes to its store before the engine exists.
 A token has its term. An era's first term is its number times 2^32, plus 30 random bits, so a token is lost exactly when its term is
 lower and its index is past the cut. The directory alone decides that, even for a token of another shard. Terms then take five bytes, not one.
 
-A cursor has 32 bits of hash and no term. It is lost when the log does not hold it and it is past a cut. We saw only while writing the manual
+A cursor has 32 bits of hash and no term. It is lost when the log does not hold it and it is past a cut. One with no hash, from 0.1.0, is lost whenever it is past a cut:
+no later release makes such a cursor, and at first it went on silently once the log had grown past it. We saw only while writing the manual
 that its reader then had nowhere to go but the start, which may be years back. So `acceptLoss` moves it to the cut.
 
 ## Wrong turns

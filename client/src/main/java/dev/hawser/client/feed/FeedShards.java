@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
@@ -18,10 +19,19 @@ record FeedShards(Feeds.Sender sender, String key, FeedScope scope, List<Integer
         return ids.size();
     }
 
+    /** A page whose anchors have the hash of this entry, if it is committed. It claims to have seen nothing. */
+    CompletableFuture<Reply> askAnchor(int slot, long index) {
+        return send(slot, index, 0, 0, Anchor.START);
+    }
+
     /** With a limit of 0, only asks whether there is something to fetch. The future never fails. */
     CompletableFuture<Reply> ask(Cursor.Place from, int limit, int waitMillis) {
-        return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(from.slot()), from.after(),
-                limit, waitMillis, from.seen()))
+        return send(from.slot(), from.after(), limit, waitMillis, from.seen());
+    }
+
+    private CompletableFuture<Reply> send(int slot, long after, int limit, int waitMillis, Anchor seen) {
+        return sender.send(new Request.Feed(key, scope.tenant(), scope.stream(), ids.get(slot), after,
+                limit, waitMillis, seen))
                 .exceptionally(error -> Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString()));
     }
 }

@@ -1,6 +1,5 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Limits;
@@ -182,10 +181,10 @@ public final class Feeds {
     public String cursorAtAppend(StoredEvent event) {
         scheduler.requireMayBlock();
         FeedScope scope = FeedScope.ofStream(event.tenant(), event.stream());
-        Anchor before = new Anchor(event.index() - 1, Anchor.UNKNOWN);
-        Reply reply = await(await(shardsOf(scope)).ask(Cursor.Place.after(0, before), 0, 0));
+        long before = event.index() - 1;
+        Reply reply = await(await(shardsOf(scope)).askAnchor(0, before));
         Cursor cursor = parse(null, scope, 1);
-        cursor.moveTo(Cursor.Place.after(0, expect(Reply.FeedPage.class, reply).anchorAt(before.index())));
+        cursor.moveTo(Cursor.Place.after(0, expect(Reply.FeedPage.class, reply).anchorAt(before)));
         return cursor.text();
     }
 

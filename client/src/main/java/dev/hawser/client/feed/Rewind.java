@@ -1,6 +1,5 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
@@ -27,8 +26,7 @@ record Rewind(FeedShards shards, Cursor cursor, Scheduler scheduler) {
             if (reply instanceof Reply.Failure lost && lost.code() == ErrorCode.LOST_IN_RESTORE
                     && lost.version() < place.seen().index()) {
                 // The cut's own hash is fetched, so that a later restore could not lose the new place unnoticed.
-                Cursor.Place cut = Cursor.Place.after(place.slot(), new Anchor(lost.version(), Anchor.UNKNOWN));
-                return shards.ask(cut, 0, FeedShards.ANY_PREFIX).thenAccept(page -> cursor.moveTo(Cursor.Place
+                return shards.askAnchor(place.slot(), lost.version()).thenAccept(page -> cursor.moveTo(Cursor.Place
                         .after(place.slot(), Feeds.expect(Reply.FeedPage.class, page).anchorAt(lost.version()))));
             }
             Feeds.expect(Reply.FeedPage.class, reply);

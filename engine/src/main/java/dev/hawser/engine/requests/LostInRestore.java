@@ -21,7 +21,7 @@ final class LostInRestore {
     }
 
     /**
-     * For a cursor that the log does not hold. It has no term, so it may be of any era, and gets the earliest cut that it
+     * For a cursor that the log does not hold, or that has no hash to show it. It has no term, so it may be of any era, and gets the earliest cut that it
      * is past. Null if there is none.
      */
     static Reply.@Nullable Failure of(Eras eras, int shard, Anchor seen) {

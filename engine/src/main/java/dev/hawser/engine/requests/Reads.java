@@ -1,5 +1,6 @@
 package dev.hawser.engine.requests;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -137,9 +138,10 @@ final class Reads {
     private void scan(FeedRead read, long after, boolean proven) {
         inTurn(read.shard, read.pending, history -> {
             Pages pages = pages(history);
-            if (!pages.holds(read.shard, read.feed.seen())) {
-                return Objects.requireNonNullElse(
-                        LostInRestore.of(loop.directory.eras(), read.shard.id, read.feed.seen()), Pages.OTHER_HISTORY);
+            Anchor seen = read.feed.seen();
+            Reply.Failure lost = LostInRestore.of(loop.directory.eras(), read.shard.id, seen);
+            if ((lost != null && seen.fingerprint() == Anchor.UNKNOWN) || !pages.holds(read.shard, seen)) {
+                return Objects.requireNonNullElse(lost, Pages.OTHER_HISTORY);
             }
             Reply reply = pages.feed(read.shard, read.feed, read.tenant, after, read.pending);
             if (!(reply instanceof Reply.FeedPage page)) {

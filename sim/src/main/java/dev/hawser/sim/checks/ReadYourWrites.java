@@ -132,10 +132,11 @@ final class ReadYourWrites extends Check {
         require(page.events().equals(expected), () -> call + " gives " + page.events() + " for " + expected);
     }
 
-    /** Whether the shard's log, up to an index, holds the entry. */
+    /** Whether the shard's log, up to an index, holds the entry. Past a restore's cut, only a hash can show that. */
     private boolean holds(int shard, Anchor seen, long through) {
         return seen.index() <= through && (seen.fingerprint() == Anchor.UNKNOWN
-                || seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
+                ? history.directory().eras().all().stream().allMatch(era -> seen.index() <= era.cut(shard).index())
+                : seen.equals(history.log(shard).get((int) seen.index() - 1).entry.position().anchor()));
     }
 
     private boolean isLost(Token token) {
