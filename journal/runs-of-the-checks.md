@@ -168,7 +168,7 @@ All that landed after 652e4e72 was read for wrong answers, losses and leaks. Two
 |---|---|
 | `TermAudit` counted the members that the directory knew. Those who had left, and lingered in their last term, could make each new member drop a true log. | It now takes a majority of every generation that may be in force. The script plays the lingering members' acks. |
 | A replica took an entry that it could not read, in a damaged spilled run, for one that differs from a base's end. It would have given up acked entries after it, and still counted as recovered. | Such a replica takes no base. The script shows the decision, and not the loss. |
-| A replica that a base had freed of a forged log kept that log's stream names, and could not list its tenant. | The listing leaves out names without a head. Not scripted. |
+| A replica that a base had freed of a forged log kept that log's stream names, and could not list its tenant. | The listing leaves out names without a head. |
 | A node could have any name certified for HTTPS, also another node's host. | Fixed: [only the operator adds a name](moving-nodes.md#names-come-with-a-new-key). |
 | `Feeds.cursorAtAppend` gives a cursor without a fingerprint. If a restore loses its event and the log grows past it, the feed goes on with no `lost_in_restore`. | Fixed: the method asks the shard for the hash. |
 | A warrant does not expire, so whoever was sent one can read that node's status until the authority is rotated. | Fixed: it names a random number that the node forgets within a minute. A date would have failed at a node with a wrong clock. |
@@ -186,6 +186,15 @@ the leader that waits out a loss of all its peers, or the counting of a block's 
 | `PassTest`'s order on its held connection | As strict. Without it the connection would be moved early, which would hide a missing close. |
 | `AdmissionTest` at 80% | One more case under the same bound. |
 | The audit's label in `MembershipTest` and `RotationTest` | Weaker: any admin credential would have passed. They name the credential again. |
+| `RestoreAudit`'s longer ids | No assertion changed. Its repeat of a lost append now never needs the archive's ids; the repeat of each first append still does. |
+| `MendingTest` without a base | As strict for the eight older kinds. A base gets less: `TrimTest` flips one bit of it, in a running and a stopped store. |
+| The simulator's `Recovery` | It vouches less often than it did. It does not read back what is trimmed, which was checked against the archive at the trim. |
+| The simulator's `Boot` | A slow read of the archive delays the next read and no longer the next upload, as with the real threads. No check changed. |
+
+The commit without a tally was read against P1, P8 and P9, and commits nothing that the tally would not. An ack is counted once for each seat, only
+while the entry's term and log stand, and not from a key that is retired or distrusted by then. The replica's own copy needs its sync and its seat.
+
+Release 48d06e0 was run on a folder that this build had written at level 1, and served it. After the first trim it refused the folder by its format, and changed no byte.
 
 ### Commit e7fde438
 

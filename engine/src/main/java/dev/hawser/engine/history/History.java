@@ -97,7 +97,14 @@ public final class History implements StoreReads {
      */
     public @Nullable SealedBatch scan(int shard, long index) {
         Run run = store.copy(shard, index);
-        return run != null ? run.batch() : run(shard, index);
+        if (run != null) {
+            SealedBatch batch = run.batch();
+            if (batch.isChain() && batch.end().equals(run.end())) {
+                return batch;
+            }
+        }
+        // A record that was spoilt before it was stored is found, and repaired, when it is read by itself.
+        return run(shard, index);
     }
 
     /** Entries from a trimmed index on, as a member can be sent them. Null if that index is not trimmed. */

@@ -258,6 +258,7 @@ public final class Boot implements Platform {
 
     @Override
     public void offload(boolean bulk, Runnable task) {
+        world.tell(watcher -> watcher.offloading(this));
         later(world.vary(bulk ? world.shape.syncNanos() : 50 * MICRO), task);
     }
 
@@ -328,7 +329,6 @@ public final class Boot implements Platform {
     public void alarm(String message) {
         world.trace(() -> this + " raises an alarm: " + message);
         alarms.add(message);
-        world.tell(watcher -> watcher.alarmed(this));
         if (message.contains("another process")) {
             world.reach(Landmark.TWIN_DISPLACED, this);
         }

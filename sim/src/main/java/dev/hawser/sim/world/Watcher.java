@@ -57,8 +57,8 @@ public interface Watcher {
     /** A real client has sent a request, as it is on the wire, to the holder of a certificate. */
     default void disclosed(Identity node, Request request) {}
 
-    /** A node raises an alarm, in the middle of whatever it is doing. */
-    default void alarmed(Boot boot) {}
+    /** A node hands a task to another thread, which in production may run it at once. */
+    default void offloading(Boot boot) {}
 
     default void reached(Landmark landmark, Boot boot) {}
 

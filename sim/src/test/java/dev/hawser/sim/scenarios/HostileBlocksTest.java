@@ -16,10 +16,11 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.wire.WireReader;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,24 +134,26 @@ class HostileBlocksTest {
         });
     }
 
-    /** The long way may read or change the replica's log, which the store must then agree with. */
+    /** The long way finds that the second contradicts the first, and has another thread read that from the store. */
     @Test
     void anEntryThatWasTakenIsStoredBeforeALaterOneGoesTheLongWay() {
         Stage.play(s -> {
             s.settle();
             SealedBatch taken = next(s);
             s.world.history.tolerate(taken.first());
-            List<Boolean> wasStored = new ArrayList<>();
+            Set<Boolean> wasStored = new HashSet<>();
             s.world.watch(new Watcher() {
                 @Override
-                public void alarmed(Boot boot) {
-                    wasStored.add(boot.store().slot(0, taken.firstIndex()) != null);
+                public void offloading(Boot boot) {
+                    if (boot.equals(s.b.boot()) && s.last(s.b).equals(taken.end())) {
+                        wasStored.add(boot.store().slot(0, taken.firstIndex()) != null);
+                    }
                 }
             });
             s.isolate(s.b);
             s.deliver(s.a, s.b, block(s, taken, next(s)));
-            s.until("the second is found to contradict the first", () -> !wasStored.isEmpty());
-            assertEquals(List.of(true), wasStored);
+            s.until("there is an alarm", () -> !s.b.boot().alarms().isEmpty());
+            assertEquals(Set.of(true), wasStored);
             s.endsDown();
         });
     }
