@@ -33,6 +33,10 @@ public record SealedBatch(List<Entry> entries, Seal seal) implements Stretch {
 
     /** Whether each entry follows the one before. */
     public boolean isChain() {
+        return isChain(entries);
+    }
+
+    public static boolean isChain(List<Entry> entries) {
         return IntStream.range(1, entries.size())
                 .allMatch(at -> entries.get(at).follows(entries.get(at - 1).position()));
     }

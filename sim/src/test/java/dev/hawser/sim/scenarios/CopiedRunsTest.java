@@ -174,6 +174,27 @@ class CopiedRunsTest {
         });
     }
 
+    /** A rebuilt index would take the spoilt entry's hash for true, since the run's end still links to the next. */
+    @Test
+    void aRunThatWasSpoiltInsideIsNotTakenAtAStart() {
+        Stage.play(s -> {
+            cutOff(s, s.b);
+            Written victim = insideARun(write(s, 60));
+            s.network.heal();
+            s.settle();
+            assertEquals(victim.index + 2, span(s.b, victim).last());
+            s.b.killAndDeleteManifest();
+            spoil(s, s.b, Spot.find(s.b, victim.append));
+            s.b.start();
+            s.settle();
+            assertServesAll(s, s.b);
+            s.b.killAndDeleteManifest();
+            s.b.start();
+            s.settle();
+            assertServesAll(s, s.b);
+        });
+    }
+
     @Test
     void anEntryWhoseSealNoPeerKeptIsRepairedAndSurvivesARebuildOfTheIndex() {
         Stage.play(9, 1, s -> {

@@ -2,6 +2,7 @@ package dev.hawser.storage.recovery;
 
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.catalog.BatchCodec;
 import dev.hawser.storage.catalog.Catalog;
@@ -43,7 +44,13 @@ final class Replay {
             case BLOCK_SEAL -> {
                 // Its entries follow, and refer to it.
             }
-            case RUN, ENTRY -> run(record, BatchCodec.decode(catalog.cluster, record));
+            case RUN, ENTRY -> {
+                BatchCodec.Decoded decoded = BatchCodec.decode(catalog.cluster, record);
+                // One that was spoilt before its checksum was taken ends its log, as on an old disk.
+                if (SealedBatch.isChain(decoded.entries())) {
+                    run(record, decoded);
+                }
+            }
             case PROMISE -> replica(record).savedHardState(record.address());
             case COMMIT -> commit(record);
             case DROP -> catalog.drop(replica(record).shard);
