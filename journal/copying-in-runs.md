@@ -17,6 +17,10 @@ their addresses. A record that was spoilt in memory before its checksum was take
 a second time is hashed, and its seal checked, and a bad record is [mended](mending.md) like any other. Hashing every time would cost about 3 µs an entry, and would miss a spoilt seal.
 The script also showed that the mender and the compactor took such a record for sound by its checksum, and kept it in place of its patch.
 
+A start that replayed a run with such an entry inside it indexed the spoilt hash, and then served the entry. It now takes no run that is not a chain, and the replica
+catches up from there. A spoilt entry at a record's end links to nothing, so it stays an uncommitted tail. That is open: by the code, its replica
+would blame the term's leader for two entries in one place, and follow only the next. Checking the last seal at a start would close it.
+
 ## On an idle machine
 
 `SHARDS=35 TENANTS=400 CAPACITY=40000 bench/run copy-cost`: five nodes on one virtual machine with eight cores, 2 KB events, the page cache emptied. A node

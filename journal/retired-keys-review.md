@@ -22,7 +22,7 @@ Options for the false directory:
 |---|---|
 | Stop on a checkpoint that contradicts the copy | The false history can replay true orders that retire the signers of that checkpoint, or never learn of their generation. |
 | Pull a delta from each peer and compare | The node would serve until it had asked, after each restart too. |
-| Replace the copy | A minority of honest peers looks like liars, and the pin and floors were learned from the copy. An operator can tell. |
+| Replace the copy | A minority of honest peers looks like liars, and the pin and floors were learned from the copy. An operator can tell. To empty a folder on peers' word would also let old keys erase honest nodes that have not heard. |
 | **A hash in the heartbeat** | Chosen. It costs 32 bytes, and no message or state. |
 
 While the thief stays connected with a majority of one of the node's shards, the node goes on serving that shard. The retirement then stays
