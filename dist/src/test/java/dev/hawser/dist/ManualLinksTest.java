@@ -23,7 +23,7 @@ class ManualLinksTest {
     void everyLinkLeadsToAFileAndItsHeading() throws IOException {
         List<Path> pages = new ArrayList<>();
         for (String top : List.of("README.md", "CONTRIBUTING.md", "CHANGELOG.md", "docs", "journal", "bench",
-                "compat")) {
+                "sim/README.md", "compat")) {
             try (Stream<Path> files = Files.walk(ROOT.resolve(top))) {
                 files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
             }
