@@ -9,6 +9,7 @@ import dev.hawser.cli.admin.Admin;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.client.HawserClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 record TenantSet(String name, int size) {
     /** Few enough that dozens of load machines can ask one small seed node without being refused. */
     private static final int LOOKUPS_AT_ONCE = 128;
+    private static final Duration GREETING = Duration.ofSeconds(4);
 
     TenantSet {
         if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
@@ -42,10 +44,16 @@ record TenantSet(String name, int size) {
     /** Finds each tenant's shards. The client remembers them, so that no request of the run has to ask. */
     List<ShardRange> locate(HawserClient client) {
         List<String> names = names();
+        // A lookup goes to a node that is connected, so without this all load machines would ask the same few.
+        client.routes().nodes().stream().filter(Reply.NodeRoute::isMember)
+                .map(node -> client.atNode(node.id()).withTimeout(GREETING)
+                        .send(new Request.Locate(client.key(), names.getFirst())))
+                .toList().forEach(CompletableFuture::join);
+        int atOnce = Math.max(LOOKUPS_AT_ONCE, 2 * client.routes().nodes().size());
         List<ShardRange> found = new ArrayList<>();
         while (found.size() < size) {
             for (CompletableFuture<Reply> asked : names
-                    .subList(found.size(), Math.min(size, found.size() + LOOKUPS_AT_ONCE))
+                    .subList(found.size(), Math.min(size, found.size() + atOnce))
                     .stream().map(tenant -> client.send(new Request.Locate(client.key(), tenant))).toList()) {
                 Reply reply = asked.join();
                 if (reply instanceof Reply.Failure failure) {
