@@ -28,7 +28,7 @@ public final class IndexFiles {
      * However little time there is to spare, a merge copies so many rows for each that is added. Every file that waits for it
      * slows every lookup, and one that fell far behind would have to catch up all at once.
      */
-    private static final int MERGED_PER_ADDED = 3;
+    private static final int MERGED_PER_ADDED = 2;
     /** The same for a memtable's file, which is then done well before the next memtable is full. */
     private static final int WRITTEN_PER_ADDED = 2;
 
