@@ -153,7 +153,7 @@ public final class Engine {
         boolean due = balancer.tick();
         due |= shards.timers.tick();
         loop.runDeferred();
-        requestHandler.tick(flusher.diskStillNanos() > timeouts.queueing());
+        requestHandler.tick(shards, flusher.diskStillNanos() > timeouts.queueing());
         sync.tick();
         directoryWriter.tick();
         endorser.review();

@@ -4,7 +4,6 @@ import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Directory;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.storage.Store;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,17 +15,15 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. */
-public final class Loop {
+/**
+ * The event loop's mailbox and clock, and the parts of the node that everything on the loop shares. What it adds to its
+ * {@link LoopView} is for the loop's own thread.
+ */
+public final class Loop extends LoopView {
     private static final int REMEMBERED_ALARMS = 32;
     private static final long TURN_NANOS = 4_000_000;
 
-    public final Settings settings;
-    public final Timeouts timeouts;
-    public final Platform platform;
-    public final Directory directory;
     public final Store store;
-    public final Counters counters = new Counters();
     public final Budget budget;
 
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -38,21 +35,10 @@ public final class Loop {
     private long now;
 
     public Loop(Settings settings, Platform platform, Directory directory, Store store) {
-        this.settings = settings;
-        timeouts = new Timeouts(settings.failureNanos());
-        this.platform = platform;
-        this.directory = directory;
+        super(settings, platform, directory);
         this.store = store;
         now = platform.nanos();
         budget = new Budget(settings, counters, now);
-    }
-
-    public int self() {
-        return settings.node();
-    }
-
-    public Hash cluster() {
-        return directory.cluster();
     }
 
     /** The time at the start of this turn. */
@@ -64,7 +50,7 @@ public final class Loop {
         now = platform.nanos();
     }
 
-    /** Hands a task to the loop, from any thread. */
+    @Override
     public void post(Runnable task) {
         inbox.add(task);
         if (!lingering) {
@@ -160,10 +146,7 @@ public final class Loop {
         }
     }
 
-    /**
-     * From any thread; it returns the refusal. The node hands its shards over for a while, but goes on following: the
-     * same request may reach every member in turn, and must not stop them all.
-     */
+    @Override
     public Reply.Failure requestFailed(Throwable cause) {
         failedRequest.set(true);
         platform.requestFailed(cause);

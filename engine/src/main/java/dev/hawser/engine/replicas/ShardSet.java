@@ -7,6 +7,7 @@ import dev.hawser.engine.flow.FairQueue;
 import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.liveness.FailureDetector;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.gate.Verified;
@@ -14,6 +15,8 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.SavedReplica;
 import dev.hawser.protocol.quorum.HardState;
+import dev.hawser.storage.DamagedException;
+import dev.hawser.storage.Store;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -25,7 +28,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas that this node holds: it makes and drops them as the directory says, and brings them their messages. */
-public final class ShardSet {
+public final class ShardSet implements ShardsView {
     public final Loop loop;
     private final ShardTable hosted;
     private final Function<HostedShard, HostedShard.Listener> listeners;
@@ -118,9 +121,31 @@ public final class ShardSet {
         hosted.add(new HostedShard(id, this, saved, incarnationId, listeners));
     }
 
-    /** From any thread. */
-    @Nullable
-    public HostedShard get(int id) {
+    @Override
+    public LoopView loop() {
+        return loop;
+    }
+
+    @Override
+    public Histories histories() {
+        return histories;
+    }
+
+    @Override
+    public void found(DamagedException damage) {
+        repairs.found(damage);
+        if (damage.index() == 0 && loop.store.health() != Store.Health.FAILED) {
+            loop.requestFailed(damage); // The index is sound by its own checks, and yet wrong.
+        }
+    }
+
+    @Override
+    public void post(Consumer<ShardSet> task) {
+        loop.post(() -> task.accept(this));
+    }
+
+    @Override
+    public @Nullable HostedShard get(int id) {
         return hosted.get(id);
     }
 
@@ -174,7 +199,7 @@ public final class ShardSet {
         };
     }
 
-    /** From any thread. */
+    @Override
     public Reply.Failure misrouted(int id) {
         List<Integer> voters = loop.directory.voters(id, loop.directory.orderedGeneration(id));
         int hint = voters == null ? 0 : voters.stream().filter(node -> node != loop.self()).findFirst().orElse(0);

@@ -13,9 +13,9 @@ import dev.hawser.engine.history.Histories;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.history.NeedsArchiveException;
 import dev.hawser.engine.loop.Counters;
-import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
-import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Footprint;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
@@ -43,29 +43,29 @@ public final class Pages {
     private static final int FEED_SCAN_ENTRIES = 50_000;
     private static final int SHORT_PAGE_EVENTS = 16;
 
-    private final Loop loop;
+    private final LoopView loop;
     private final StoreReads store;
 
-    Pages(Loop loop, StoreReads store) {
+    Pages(LoopView loop, StoreReads store) {
         this.loop = loop;
         this.store = store;
     }
 
     /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
-    static void serve(HostedShard shard, ShardSet set, Pending pending, Function<History, @Nullable Reply> build) {
-        serve(shard, set, pending, build, set.histories.local);
+    static void serve(HostedShard shard, ShardsView set, Pending pending, Function<History, @Nullable Reply> build) {
+        serve(shard, set, pending, build, set.histories().local);
     }
 
     /** The same on the archive's threads, where {@link #serve} begins again whatever turns out to need them. */
-    static void serveFromArchive(HostedShard shard, ShardSet set, Pending pending,
+    static void serveFromArchive(HostedShard shard, ShardsView set, Pending pending,
             Function<History, @Nullable Reply> build) {
-        if (!set.histories.fetch(pending.payer(), history -> serve(shard, set, pending, build, history),
+        if (!set.histories().fetch(pending.payer(), history -> serve(shard, set, pending, build, history),
                 () -> pending.answer(Histories.ARCHIVE_FAILED))) {
             pending.answer(Histories.TOO_MANY);
         }
     }
 
-    private static void serve(HostedShard shard, ShardSet set, Pending pending,
+    private static void serve(HostedShard shard, ShardsView set, Pending pending,
             Function<History, @Nullable Reply> build,
             History history) {
         Reply reply;
@@ -78,18 +78,15 @@ public final class Pages {
             serveFromArchive(shard, set, pending, build);
             return;
         } catch (StoreException failure) {
-            set.histories.health.failed(failure);
+            set.histories().health.failed(failure);
             reply = Histories.ARCHIVE_FAILED;
         } catch (DamagedException damage) {
             if (!shard.isDropped()) {
-                set.repairs.found(damage);
-                if (damage.index() == 0 && set.loop.store.health() != Store.Health.FAILED) {
-                    set.loop.requestFailed(damage); // The index is sound by its own checks, and yet wrong.
-                }
+                set.found(damage);
             }
             reply = Reply.Failure.of(ErrorCode.UNAVAILABLE, "this replica's copy is damaged, and is being repaired");
         } catch (RuntimeException | InternalError unexpected) {
-            reply = set.loop.requestFailed(unexpected);
+            reply = set.loop().requestFailed(unexpected);
         }
         if (reply != null) {
             pending.answer(shard.isDropped() ? set.misrouted(shard.id) : reply);

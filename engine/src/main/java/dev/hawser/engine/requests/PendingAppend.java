@@ -4,7 +4,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
-import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ReadAhead;
 import dev.hawser.protocol.ids.Id128;
@@ -42,7 +42,7 @@ public final class PendingAppend extends Pending {
     LogPosition position;
 
     /** One of the node's own. */
-    public PendingAppend(Loop loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
+    public PendingAppend(LoopView loop, UnsequencedAppend unsequenced, Consumer<Reply> reply) {
         super(loop.directory, null, 0, reply);
         this.unsequenced = unsequenced;
         tenant = null;
@@ -53,7 +53,7 @@ public final class PendingAppend extends Pending {
         deadline = loop.platform.nanos() + loop.timeouts.request();
     }
 
-    PendingAppend(Loop loop, Request.Append request, Tenant owner, long bytes, long checkedAtVersion,
+    PendingAppend(LoopView loop, Request.Append request, Tenant owner, long bytes, long checkedAtVersion,
             Consumer<Reply> reply) {
         super(loop.directory, request.key(), checkedAtVersion, reply);
         unsequenced = new UnsequencedAppend(owner.id(), owner.name(), request.stream(),

@@ -6,7 +6,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.engine.history.History;
-import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
@@ -26,7 +26,8 @@ final class PositionSaves {
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */
-    static Reply.@Nullable Failure refusal(Loop loop, History history, int shard, PendingAppend save, long version) {
+    static Reply.@Nullable Failure refusal(LoopView loop, History history, int shard, PendingAppend save,
+            long version) {
         UnsequencedAppend unsequenced = save.unsequenced;
         String cluster = loop.cluster().toString();
         // Only a caller who has seen what the position holds can name its version.

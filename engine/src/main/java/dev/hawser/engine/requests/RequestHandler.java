@@ -9,8 +9,10 @@ import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
+import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Footprint;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
@@ -34,8 +36,8 @@ public final class RequestHandler {
             "this node's disk has stopped; ask another member");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
-    private final Loop loop;
-    private final ShardSet shards;
+    private final LoopView loop;
+    private final ShardsView shards;
     private final Directory directory;
     private final DirectoryFreshness freshness;
     private final Reads reads;
@@ -55,13 +57,14 @@ public final class RequestHandler {
         admission = new Admission(shards.fairQueue, loop.now());
     }
 
-    public void tick(boolean diskStill) {
-        diskStuck = diskStill && loop.store.backlogBytes() > loop.settings.queueBytes();
+    /** On the loop. */
+    public void tick(ShardSet set, boolean diskStill) {
+        diskStuck = diskStill && set.loop.store.backlogBytes() > loop.settings.queueBytes();
         if (diskStuck) {
             // This node is about to lose its shards, or has.
-            shards.fairQueue.refuseOlderThan(0, (_, _) -> DISK_STUCK);
+            set.fairQueue.refuseOlderThan(0, (_, _) -> DISK_STUCK);
         }
-        admission.tick(loop.now());
+        admission.tick(set.loop.now());
         freshness.review();
     }
 
@@ -193,7 +196,7 @@ public final class RequestHandler {
                 awaitingDirectory.decrementAndGet();
                 handle(request, reservation, true, reply);
             };
-            loop.post(() -> shards.waits.until(loop.now() + loop.timeouts.directoryWait(), again, again));
+            shards.post(set -> set.waits.until(set.loop.now() + loop.timeouts.directoryWait(), again, again));
         }
     }
 
@@ -244,7 +247,7 @@ public final class RequestHandler {
         }
         PendingAppend pending = new PendingAppend(loop, append, tenant, bytes, version, reply);
         try {
-            pending.lookup = AppendLookup.ahead(shards.histories.local, shard, pending.unsequenced);
+            pending.lookup = AppendLookup.ahead(shards.histories().local, shard, pending.unsequenced);
         } catch (RuntimeException | InternalError unexpected) {
             pending.answer(loop.requestFailed(unexpected));
             return null;
