@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,11 @@ final class Wiring implements Platform, LinkHost {
     @Override
     public void offloadArchive(Runnable task) {
         parts.threads().archiveWork().execute(task);
+    }
+
+    @Override
+    public void sleep(long nanos) {
+        LockSupport.parkNanos(nanos);
     }
 
     @Override

@@ -22,7 +22,7 @@ public final class ArchiveAudit {
             Consumer<Base> checked) {
         for (Base base = objects.base(newest); base != null;) {
             Base previous = before(objects, base);
-            BaseBuilder builder = BaseBuilder.checking(objects, previous, base, verifies);
+            BaseBuilder builder = BaseBuilder.checking(objects, previous, base, verifies, new Volume());
             Base made = null;
             while (made == null) {
                 made = builder.step();

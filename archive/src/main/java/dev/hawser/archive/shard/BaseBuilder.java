@@ -17,6 +17,9 @@ import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -25,10 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the base that follows from the one before and a volume, which it fetches. The leader uploads what it makes, and
  * everyone finds each object in the store, byte for byte. So whoever gets a base from this has checked all that is new
- * in it. It works in short steps, which may throw {@link StoreException}; it is then of no more use.
+ * in it. It works in short steps, which may throw {@link StoreException}; it is then of no more use. Its buffer is overwritten.
  */
 public final class BaseBuilder {
-    private static final int STEP_BYTES = 512 << 10;
     /** A leader that lied could have repeated an id. The first stays, as the answer to a retry. */
     private static final Merge.Rule INDEX = new Merge.Rule(8, false, (older, _) -> older);
 
@@ -39,7 +41,10 @@ public final class BaseBuilder {
     private final BiPredicate<Seal, Hash> verifies;
     private final PageWriter pages;
     private final VolumeRows rows;
+    private final Volume buffer;
     private byte[] volume = {};
+    private @Nullable InputStream download;
+    private int downloaded;
     private @Nullable WireReader unread;
     private @Nullable SignedHead tip;
     private long timeMillis;
@@ -47,7 +52,8 @@ public final class BaseBuilder {
     private @Nullable List<Table> index;
 
     private BaseBuilder(ShardObjects objects, @Nullable Base previous, long attempt, int volumeBytes,
-            BiPredicate<Seal, Hash> verifies, boolean uploads) {
+            BiPredicate<Seal, Hash> verifies, boolean uploads, Volume buffer) {
+        this.buffer = buffer;
         this.objects = objects;
         this.previous = previous;
         volumeId = new ObjectId(attempt, 0);
@@ -62,14 +68,14 @@ public final class BaseBuilder {
 
     /** For the leader that has uploaded the volume. */
     public static BaseBuilder writing(ShardObjects objects, @Nullable Base previous, long attempt, int volumeBytes,
-            BiPredicate<Seal, Hash> verifies) {
-        return new BaseBuilder(objects, previous, attempt, volumeBytes, verifies, true);
+            BiPredicate<Seal, Hash> verifies, Volume buffer) {
+        return new BaseBuilder(objects, previous, attempt, volumeBytes, verifies, true, buffer);
     }
 
     /** Takes only the volume's name and size from {@code claimed}. The caller compares the result with it. */
     public static BaseBuilder checking(ShardObjects objects, @Nullable Base previous, Base claimed,
-            BiPredicate<Seal, Hash> verifies) {
-        return new BaseBuilder(objects, previous, claimed.attempt(), claimed.volumeBytes(), verifies, false);
+            BiPredicate<Seal, Hash> verifies, Volume buffer) {
+        return new BaseBuilder(objects, previous, claimed.attempt(), claimed.volumeBytes(), verifies, false, buffer);
     }
 
     /** Returns the base once it is complete. */
@@ -87,19 +93,49 @@ public final class BaseBuilder {
 
     private void readSome() {
         if (unread == null) {
-            WireReader.require(volumeBytes > 0 && volumeBytes <= Volume.MAX_BYTES, "no volume has its size");
-            volume = objects.store().get(objects.name(volumeId), 0, volumeBytes);
-            unread = new WireReader(volume);
+            downloadSome();
         } else if (unread.hasMore()) {
-            for (int until = unread.position() + STEP_BYTES; unread.hasMore() && unread.position() < until;) {
+            for (int until = unread.position() + Volume.PIECE_BYTES; unread.hasMore() && unread.position() < until;) {
                 readStretch(unread);
             }
         } else {
             WireReader.require(rows.control != null, "its log does not begin with a term");
-            volume = new byte[0];
             unread = null;
             merge = new Merge(INDEX, previous == null ? List.of() : previous.index(), rows.index(), rows.end.index(),
                     objects, pages);
+        }
+    }
+
+    private void downloadSome() {
+        String name = objects.name(volumeId);
+        if (download == null) {
+            WireReader.require(volumeBytes > 0 && volumeBytes <= Volume.MAX_BYTES, "no volume has its size");
+            volume = buffer.room(volumeBytes);
+            download = objects.store().open(name, 0);
+        }
+        boolean goesOn = false;
+        try {
+            int wanted = Math.min(Volume.PIECE_BYTES, volumeBytes - downloaded);
+            if (download.readNBytes(volume, downloaded, wanted) < wanted) {
+                throw StoreException.tooShort(name);
+            }
+            downloaded += wanted;
+            goesOn = downloaded < volumeBytes;
+            unread = goesOn ? null : new WireReader(ByteBuffer.wrap(volume, 0, volumeBytes));
+        } catch (IOException e) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "the archive stopped sending " + name, e);
+        } finally {
+            if (!goesOn) {
+                close(download);
+            }
+        }
+    }
+
+    private static void close(InputStream in) {
+        try {
+            in.close();
+        } catch (IOException e) {
+            // It has given all that it will.
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.store.Content;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Run;
@@ -8,26 +9,47 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.io.ByteArrayInputStream;
+import java.util.Arrays;
 
-/** A range of one shard's log as one object: stretch after stretch, in the forms in which members copy them. */
+/**
+ * A range of one shard's log as one object: stretch after stretch, in the forms in which members copy them. Use one for
+ * volume after volume. Only a full collection frees arrays of this size, and on one core that stops the node for 100 ms or more.
+ */
 public final class Volume {
     /** A leader ends a volume with the stretch that takes it past this size, or past its own lower limit. */
     public static final int FULL_BYTES = 16 << 20;
     static final int MAX_BYTES = FULL_BYTES + 2 * SealedBatch.MAX_WEIGHT;
+    /** About what a step may send or read. */
+    static final int PIECE_BYTES = 256 << 10;
+    private static final int SPARE_BYTES = 1 << 20;
 
-    private final WireWriter out;
+    private final WireWriter encoding = new WireWriter();
+    private byte[] bytes = {};
+    private int size;
     private long weight;
 
-    public Volume(int expectedBytes) {
-        out = new WireWriter(expectedBytes);
+    public void clear() {
+        size = 0;
+        weight = 0;
     }
 
     public void add(Stretch stretch) {
         switch (stretch) {
-            case Run run -> run.write(out.bool(true));
-            case SealedBatch batch -> batch.write(out.bool(false));
+            case Run run -> run.write(encoding.reset().bool(true));
+            case SealedBatch batch -> batch.write(encoding.reset().bool(false));
         }
+        System.arraycopy(encoding.array(), 0, room(size + encoding.size()), size, encoding.size());
+        size += encoding.size();
         weight += stretch.weight();
+    }
+
+    /** Its array, made at least this long. */
+    byte[] room(int length) {
+        if (length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(length, Math.min(2 * length, FULL_BYTES + SPARE_BYTES)));
+        }
+        return bytes;
     }
 
     /** More than its bytes if its events are small, since each takes memory while the index is made. */
@@ -35,10 +57,24 @@ public final class Volume {
         return weight;
     }
 
-    /** Returns its size. Whether the store has it shows when its base is made. */
-    public int upload(ShardObjects objects, long attempt) {
-        objects.put(objects.name(new ObjectId(attempt, 0)), out.array(), out.size());
-        return out.size();
+    /**
+     * Returns its size. Whether the store has it shows when its base is made.
+     *
+     * @param pause is run each time that the store has read a piece, and may wait
+     */
+    public int upload(ShardObjects objects, long attempt, Runnable pause) {
+        objects.store().put(objects.name(new ObjectId(attempt, 0)),
+                new Content(size, () -> new ByteArrayInputStream(bytes, 0, size) {
+                    @Override
+                    public synchronized int read(byte[] into, int from, int length) {
+                        int count = super.read(into, from, Math.min(length, PIECE_BYTES));
+                        if (count > 0 && pos % PIECE_BYTES < count) {
+                            pause.run();
+                        }
+                        return count;
+                    }
+                }));
+        return size;
     }
 
     /** Hashes each entry. */

@@ -222,7 +222,7 @@ public final class Archiver {
             }, base -> backlog.published = base);
         } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS
                 && trimming.mayCut(shard)) {
-            run(shard, backlog, new VolumeCutter(loop, proofs, objects, newest, committed, volumeBytes()), base -> {
+            run(shard, backlog, new VolumeCutter(loop, lane, proofs, objects, newest, committed, volumeBytes()), base -> {
                 trouble = "";
                 proposals++;
                 trimming.onCut(shard.id);

@@ -115,7 +115,7 @@ final class Cosigner {
                     throw StoreException.wrong(objects.baseName(statement.base()), "it is not what its leader says");
                 }
                 builder = BaseBuilder.checking(objects, ArchiveAudit.before(objects, claimed), claimed,
-                        proofs::verifies);
+                        proofs::verifies, lane.volume);
             }
             Base made = builder.step();
             if (made != null) {

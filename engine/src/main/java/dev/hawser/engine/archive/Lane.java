@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Urgency;
@@ -13,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * time bounds the heap, since a job holds a volume. On the loop.
  */
 final class Lane {
+    private static final double LEAST_SHARE = 0.1;
+
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
+    /** For the job that is running. */
+    final Volume volume = new Volume();
     private boolean busy;
+    /** For the running step: its share of a core, and its thread's CPU time when it last rested. */
+    private double share;
+    private long restedAt;
 
     /** {@code onFailure} hears of the store's failures, and of damage in the local log. */
     Lane(Loop loop, Consumer<RuntimeException> onFailure) {
@@ -31,8 +39,10 @@ final class Lane {
     <T> void run(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
         busy = true;
         loop.budget.await(urgency, () -> {
+            share = Math.max(LEAST_SHARE, loop.budget.spareCores());
             loop.platform.offloadArchive(() -> {
                 long began = loop.platform.cpuNanos();
+                restedAt = began;
                 Runnable next = attempt(urgency, step, then);
                 long nanos = loop.platform.cpuNanos() - began;
                 loop.post(() -> {
@@ -43,6 +53,15 @@ final class Lane {
             });
             return 0;
         });
+    }
+
+    /** For a step that cannot be split, as an upload cannot: called between its pieces, it keeps the step to its share. */
+    void rest() {
+        long now = loop.platform.cpuNanos();
+        if (share < 1) {
+            loop.platform.sleep((long) ((now - restedAt) * (1 / share - 1)));
+        }
+        restedAt = now;
     }
 
     private <T> Runnable attempt(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {

@@ -24,14 +24,16 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final @Nullable ArchiveCertificate newest;
     private final long committed;
     private final long mostBytes;
-    private @Nullable Volume volume = new Volume(1 << 12);
+    private final Lane lane;
     private long next;
     private @Nullable Base previous;
     private @Nullable BaseBuilder builder;
 
-    VolumeCutter(Loop loop, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest, long committed,
+    VolumeCutter(Loop loop, Lane lane, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest, long committed,
             long mostBytes) {
         this.loop = loop;
+        this.lane = lane;
+        lane.volume.clear();
         this.proofs = proofs;
         this.objects = objects;
         this.newest = newest;
@@ -42,10 +44,10 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
 
     @Override
     public @Nullable Base get() {
-        Volume filling = volume;
-        if (filling == null) {
-            return builder == null ? null : builder.step();
+        if (builder != null) {
+            return builder.step();
         }
+        Volume filling = lane.volume;
         if (newest != null && previous == null) {
             // First, so that no log is read for a store that is down.
             previous = objects.base(newest.statement().base());
@@ -53,9 +55,8 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
             fill(filling);
         } else {
             long attempt = loop.platform.random().nextLong();
-            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt),
-                    proofs::verifies);
-            volume = null;
+            builder = BaseBuilder.writing(objects, previous, attempt, filling.upload(objects, attempt, lane::rest),
+                    proofs::verifies, filling);
         }
         return null;
     }

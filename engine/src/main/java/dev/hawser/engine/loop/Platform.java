@@ -49,6 +49,9 @@ public interface Platform {
     /** Runs the node's own work on the archive, on threads that a slow store may hold for as long as it likes. */
     void offloadArchive(Runnable task);
 
+    /** Makes a task of {@link #offloadArchive(Runnable)} wait. */
+    void sleep(long nanos);
+
     /** Runs a client's read of the archive, on other such threads. Returns false if the payer has too many waiting. */
     boolean offloadArchive(Payer payer, Runnable task);
 

@@ -4,6 +4,7 @@ import dev.hawser.api.Event;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.HexFormat;
 
 /** Incompressible events that describe themselves: any event read back can be checked with nothing kept. */
 record Payloads(long seed) {
@@ -14,7 +15,8 @@ record Payloads(long seed) {
     /** The event that is number {@code sequence} among those sent to a stream. */
     Event event(int stream, int sequence, int bytes) {
         long state = mix(seed + mix((long) stream << 32 | sequence));
-        String id = sequence + "-" + bytes + "-" + Long.toHexString(state);
+        // A stream's ids rise, by length and then by bytes, as those that the client generates do.
+        String id = sequence + "-" + bytes + "-" + HexFormat.of().toHexDigits(state);
         byte[] data = new byte[bytes];
         int at = 0;
         for (; at + Long.BYTES <= bytes; at += Long.BYTES) {

@@ -275,6 +275,11 @@ public final class Boot implements Platform {
     }
 
     @Override
+    public void sleep(long nanos) {
+        world.archiveDelayNanos += nanos;
+    }
+
+    @Override
     public boolean offloadArchive(Payer payer, Runnable task) {
         // Reads have threads of their own, so their slow calls delay the next read, and never the node's own work.
         later(world.vary(world.shape.syncNanos()) + readDelayNanos, () -> {
