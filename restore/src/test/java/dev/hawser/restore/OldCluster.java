@@ -140,13 +140,13 @@ final class OldCluster {
             Entry event = after(control.position(), shard, new EventBatch(control.index() / 2 + 1, 5,
                     new UnsequencedAppend(new Id128(7, 7), "acme", "s", Id128.random(random),
                             List.of(Event.binary("e" + control.index(), "", new byte[9])))));
-            Volume volume = new Volume(1024);
+            Volume volume = new Volume();
             for (Entry entry : List.of(control, event)) {
                 volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
             }
             long attempt = random.nextLong();
-            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt, volume.upload(objects, attempt),
-                    (_, _) -> true);
+            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt, volume.upload(objects, attempt, () -> {}),
+                    (_, _) -> true, volume);
             Base base = null;
             while (base == null) {
                 base = builder.step();

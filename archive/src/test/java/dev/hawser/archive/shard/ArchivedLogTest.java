@@ -153,7 +153,7 @@ class ArchivedLogTest {
 
     /** A control entry, and then runs and lone entries. */
     private Volume volume(int runs, int streams) {
-        Volume volume = new Volume(1024);
+        Volume volume = new Volume();
         volume.add(batch(List.of(new ControlEntry(Configuration.founding(List.of(1)), 0,
                 new ElectionCertificate(
                         new Ballot(SHARD, 1, false, 1, 1, LogPosition.origin(CLUSTER, SHARD), new Electorate(0, 0)),
@@ -184,8 +184,8 @@ class ArchivedLogTest {
 
     private void archive(Volume volume) {
         long attempt = random.nextLong();
-        BaseBuilder builder = BaseBuilder.writing(objects, base, attempt, volume.upload(objects, attempt),
-                (_, _) -> true);
+        BaseBuilder builder = BaseBuilder.writing(objects, base, attempt, volume.upload(objects, attempt, () -> {}),
+                (_, _) -> true, volume);
         do {
             base = builder.step();
         } while (base == null);

@@ -233,7 +233,8 @@ public final class Archiver {
     }
 
     private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
-        lane.run(backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY, job, result -> {
+        boolean urgent = !backlog.flushes.isEmpty() || trimming.isPressed(shard);
+        lane.run(urgent ? Urgency.REDUNDANCY : Urgency.MOVE, job, result -> {
             if (result == null) {
                 backlog.retryAt = loop.now() + RETRY_NANOS;
             } else if (backlog.equals(led.get(shard.id)) && leads(shard)) {

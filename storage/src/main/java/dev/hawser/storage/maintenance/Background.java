@@ -80,7 +80,11 @@ public final class Background {
     }
 
     private Urgency urgencyOfCompaction() {
-        return state.isShortOfSpace() ? Urgency.BLOCKING : mender.hasDamage() ? Urgency.REDUNDANCY : Urgency.UPKEEP;
+        if (state.isShortOfSpace()) {
+            return Urgency.BLOCKING;
+        }
+        // A trimmed log must be freed as fast as it is written, just as it must be indexed.
+        return compactor.isTrimming() ? Urgency.INDEX : mender.hasDamage() ? Urgency.REDUNDANCY : Urgency.UPKEEP;
     }
 
     private boolean persist(StoreHost host) throws IOException {

@@ -77,6 +77,10 @@ public final class Compactor {
         ticks++;
     }
 
+    boolean isTrimming() {
+        return job != null && job.trims;
+    }
+
     boolean isWaitingForSync() {
         return waitingForSync;
     }
