@@ -40,6 +40,7 @@ public final class AdminClient {
     public static final String VERSION = "directory-version";
     public static final String MARK = "directory-mark";
     public static final String POSITION = "directory-position";
+    public static final String DIRECTORY_BASE = "directory-base";
     public static final String GENESIS = "genesis";
     public static final String ORDER = "order";
     public static final String OUTCOME = "outcome";
@@ -210,6 +211,11 @@ public final class AdminClient {
                 .exceptionallyCompose(failure -> code(failure) == ErrorCode.BAD_REQUEST
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The next piece of a node's base of the directory, counting from its end. The first is its digest. */
+    CompletableFuture<byte[]> directoryBase(int node, long taken) {
+        return client.withTimeout(PATIENCE).callAsync(node, DIRECTORY_BASE, new WireWriter().number(taken).toBytes());
     }
 
     public Genesis genesis() {

@@ -3,9 +3,13 @@ package dev.hawser.directory;
 import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.topology.NodeState;
 import dev.hawser.directory.topology.Topology;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Who has reported whom away. A node is repaired only on the word of most of its peers, given at about one time. */
 final class Absences {
@@ -39,6 +43,20 @@ final class Absences {
             Stamp stamp = reports.get(new Pair(report.node(), witness));
             return stamp != null && stamp.index() > since && timeMillis - stamp.timeMillis() <= FRESH_MILLIS;
         }).count() > witnesses.size() / 2;
+    }
+
+    Consumer<WireWriter> capture() {
+        List<Map.Entry<Pair, Stamp>> all = Map.copyOf(reports).entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Pair::absent).thenComparingInt(Pair::reporter)))
+                .toList();
+        return out -> out.list(all, (each, to) -> to.number(each.getKey().absent).number(each.getKey().reporter)
+                .number(each.getValue().index).number(each.getValue().timeMillis));
+    }
+
+    void load(WireReader in) {
+        for (int left = in.smallNumber(); left > 0; left--) {
+            reports.put(new Pair(in.smallNumber(), in.smallNumber()), new Stamp(in.number(), in.number()));
+        }
     }
 
     private static List<Integer> witnesses(Topology topology, int absent) {

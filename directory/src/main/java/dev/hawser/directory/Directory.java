@@ -31,16 +31,24 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.MembershipProof;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +74,9 @@ public final class Directory implements Membership {
     private final Prover prover;
     /** Of each entry applied, by index. */
     private final List<LogPosition> positions = Collections.synchronizedList(new ArrayList<>());
+    /** The index of the last entry that had records. */
+    private long recordsAt;
+    private boolean baseIsDue;
     private volatile LogPosition position;
     private volatile LogPosition pinned;
     private volatile Reply.@Nullable Routes routes;
@@ -84,6 +95,79 @@ public final class Directory implements Membership {
         proofs = new Proofs(this);
         prover = new Prover(this, stateMachine);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
+    }
+
+    /**
+     * The copy for a node whose bundle has this pin and this base. It starts from the genesis if there is no base, or if the
+     * base is unsound or of another history.
+     *
+     * @param unused hears why a base was not used
+     */
+    public static Directory start(Genesis genesis, Build build, @Nullable LogPosition pin, byte @Nullable [] base,
+            Consumer<String> unused) {
+        Directory directory = new Directory(genesis, build);
+        if (pin != null) {
+            directory.pin(pin);
+        }
+        try {
+            if (base != null) {
+                directory.load(DirectoryBase.open(base));
+            }
+            return directory;
+        } catch (MalformedException e) {
+            unused.accept("the directory's base is not used, since " + e.getMessage());
+            return start(genesis, build, pin, null, unused);
+        }
+    }
+
+    private void load(WireReader in) {
+        WireReader.require(Hash.read(in).equals(cluster()), "it is another cluster's");
+        positions.addAll(in.list(Integer.MAX_VALUE, LogPosition::read));
+        position = positions.getLast();
+        WireReader.require(!hasReachedPin() || pinned.equals(position(pinned.index())), "it is of another history");
+        recordsAt = version();
+        IntStream.range(0, changedAt.length()).forEach(shard -> changedAt.set(shard, in.number()));
+        membershipProofs.load(in);
+        stateMachine.load(in);
+    }
+
+    /** The base of this copy, if the delta just applied ended where every node takes one. For the applying thread. */
+    public @Nullable DirectoryBase takeBase() {
+        if (!baseIsDue || level() < Build.SECOND_LEVEL) {
+            return null;
+        }
+        baseIsDue = false;
+        return base();
+    }
+
+    DirectoryBase base() {
+        long last = version();
+        long[] changes = IntStream.range(0, changedAt.length()).mapToLong(changedAt::get).toArray();
+        Consumer<WireWriter> own = out -> {
+            cluster().write(out).number(last);
+            LongStream.rangeClosed(1, last).forEach(index -> positions.get((int) index).write(out));
+            Arrays.stream(changes).forEach(out::number);
+        };
+        return new DirectoryBase(position, own.andThen(membershipProofs.capture()).andThen(stateMachine.capture()));
+    }
+
+    /**
+     * Whether a delta is one that led to this copy: its entries by their hashes, and its checkpoint by a majority of the
+     * members that it names. Their keys may have been retired since.
+     */
+    public boolean isPast(Delta delta) {
+        Checkpoint checkpoint = delta.checkpoint();
+        CheckpointBody body = checkpoint.body();
+        return body.shard() == Shards.DIRECTORY && body.position().equals(delta.entries().getLast().position())
+                && holds(delta) && proofs.checkMajority(Shards.DIRECTORY, body.generation(), checkpoint.seals()) == null
+                && checkpoint.seals().stream().allMatch(seal -> proofs.verifies(seal, body.digest(cluster())));
+    }
+
+    /** Whether the delta's entries are consecutive, and have all been applied. */
+    public boolean holds(Delta delta) {
+        long first = delta.entries().getFirst().index();
+        return IntStream.range(0, delta.entries().size())
+                .allMatch(at -> first > 0 && delta.entries().get(at).position().equals(position(first + at)));
     }
 
     /**
@@ -110,6 +194,8 @@ public final class Directory implements Membership {
                         .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
                         entry.position(), eventBatch.timeMillis());
             }
+            baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());
+            recordsAt = entry.body() instanceof EventBatch ? entry.index() : recordsAt;
             positions.add(entry.position());
             position = entry.position();
         }

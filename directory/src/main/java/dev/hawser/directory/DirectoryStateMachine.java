@@ -35,10 +35,13 @@ import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.trust.HeadCertificate;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +94,36 @@ final class DirectoryStateMachine {
 
     Eras eras() {
         return eras;
+    }
+
+    /** Returns a writer of all the state as it is now. Whatever this class comes to keep must be in it. */
+    Consumer<WireWriter> capture() {
+        WireWriter small = new WireWriter().number(level).number(orderFloor).optional(archive, ArchiveLocation::write);
+        List<Era> restores = eras.all();
+        List<Outcome> audit = outcomes.snapshot();
+        return Stream.<Consumer<WireWriter>>of(
+                out -> out.raw(small.toBytes()).list(restores, Era::write).list(audit, Outcome::write), topology::write,
+                accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
+                heads.capture()).reduce(Consumer::andThen).orElseThrow();
+    }
+
+    /** Only for a state that is still the genesis's. */
+    void load(WireReader in) {
+        level = in.smallNumber();
+        if (level > build.newestLevel()) {
+            throw new UnknownLevelException(level, build);
+        }
+        orderFloor = in.smallNumber();
+        archive = in.optional(ArchiveLocation::read);
+        eras = new Eras(in.list(Integer.MAX_VALUE, Era::read));
+        in.list(Integer.MAX_VALUE, Outcome::read).forEach(outcomes::put);
+        topology = Topology.read(in);
+        accounts.load(in);
+        grants.load(in);
+        provisioners.load(in);
+        absences.load(in);
+        retirements.load(in);
+        heads.load(in, topology);
     }
 
     /** Whether the record's evidence holds and it says something new. Any thread may ask. */

@@ -5,9 +5,15 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.trust.ClusterMap;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.HeadCertificate;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +27,18 @@ final class Heads {
     /** A map in the form that is hashed and sent. Most heads share theirs with the head before. */
     static final class EncodedMap {
         final long version;
-        private final Topology topology;
+        /** Null in a base, for a map that is no longer the newest. */
+        private final @Nullable Topology topology;
         private byte @Nullable [] bytes;
 
-        private EncodedMap(long version, Topology topology) {
+        private EncodedMap(long version, @Nullable Topology topology) {
             this.version = version;
             this.topology = topology;
         }
 
         synchronized byte[] bytes() {
             if (bytes == null) {
-                bytes = topology.map(version).encode();
+                bytes = Objects.requireNonNull(topology).map(version).encode();
             }
             return bytes;
         }
@@ -39,11 +46,16 @@ final class Heads {
 
     record Certified(HeadCertificate certificate, EncodedMap map) {}
 
-    private final class State {
-        final EncodedMap map = newestMap;
-        final int tenants = tree.size();
+    private static final class State {
+        final EncodedMap map;
+        final int tenants;
         @Nullable
         DirectoryHead head;
+
+        State(EncodedMap map, int tenants) {
+            this.map = map;
+            this.tenants = tenants;
+        }
     }
 
     private final TenantTree tree;
@@ -63,7 +75,7 @@ final class Heads {
         if (remapped || tree.size() > newestTenants) {
             newestMap = remapped ? new EncodedMap(index, topology) : newestMap;
             newestTenants = tree.size();
-            pending.put(index, new State());
+            pending.put(index, new State(newestMap, newestTenants));
             if (pending.size() > MAX_PENDING) {
                 pending.pollFirstEntry();
             }
@@ -94,5 +106,37 @@ final class Heads {
     @Nullable
     Certified certified() {
         return certified;
+    }
+
+    synchronized Consumer<WireWriter> capture() {
+        long newest = newestMap.version;
+        Certified proved = certified;
+        List<Map.Entry<Long, State>> states = List.copyOf(new TreeMap<>(pending).entrySet());
+        // The newest map follows from the topology.
+        BiConsumer<EncodedMap, WireWriter> writeMap = (map, out) -> out.number(map.version)
+                .optional(map.version == newest ? null : map.bytes(), (bytes, to) -> to.bytes(bytes));
+        return out -> out.number(newest).optional(proved, (each, to) -> {
+            each.certificate.write(to);
+            writeMap.accept(each.map, to);
+        }).list(states, (each, to) -> {
+            writeMap.accept(each.getValue().map, to.number(each.getKey()));
+            to.number(each.getValue().tenants);
+        });
+    }
+
+    /** Once the tenants have been loaded. */
+    synchronized void load(WireReader in, Topology topology) {
+        newestMap = new EncodedMap(in.number(), topology);
+        newestTenants = tree.size();
+        certified = in.optional(from -> new Certified(HeadCertificate.read(from), readMap(from)));
+        for (int left = in.smallNumber(); left > 0; left--) {
+            pending.put(in.number(), new State(readMap(in), in.smallNumber()));
+        }
+    }
+
+    private EncodedMap readMap(WireReader in) {
+        EncodedMap older = new EncodedMap(in.number(), null);
+        older.bytes = in.optional(WireReader::bytes);
+        return older.version == newestMap.version ? newestMap : older;
     }
 }

@@ -4,10 +4,14 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.trust.MembershipProof;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The first proof, among the deltas seen, of each handover of the directory. One thread adds; any thread reads. */
@@ -25,6 +29,16 @@ public final class MembershipProofs {
                                 entries.stream().skip(i + 1L).map(Entry::header).toList(), delta.checkpoint()));
             }
         }
+    }
+
+    Consumer<WireWriter> capture() {
+        List<MembershipProof> all = List.copyOf(new TreeMap<>(byTarget).values());
+        return out -> out.list(all, MembershipProof::write);
+    }
+
+    void load(WireReader in) {
+        in.list(Integer.MAX_VALUE, MembershipProof::read)
+                .forEach(proof -> byTarget.put(proof.controlEntry().configuration().target(), proof));
     }
 
     /** The handovers that lead from the genesis to a generation, or null if the deltas did not show them. */

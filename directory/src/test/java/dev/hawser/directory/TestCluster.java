@@ -25,6 +25,7 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ import java.util.stream.IntStream;
 
 /** A directory, with the keys to write its log as its members would. */
 final class TestCluster {
+    private static final int SMALL = 64;
+
     final SplittableRandom random = new SplittableRandom(1);
     final List<SigningKey> authorities = new ArrayList<>(List.of(SigningKey.generate(random)));
     final BearerKey adminKey = newKey();
@@ -107,9 +110,23 @@ final class TestCluster {
 
     Directory.Applied commit(byte[] record) {
         log.add(delta(directory.position(), List.of(record)));
+        DirectoryBase before = genesis.shardCount() <= SMALL && log.size() <= SMALL ? directory.base() : null;
         Directory.Applied applied = directory.apply(log.getLast());
         Invariant.check(applied.advanced(), "the test's delta is accepted");
+        if (before != null) {
+            // So every small test also shows that a base, encoded after its directory has moved on, leaves nothing out.
+            Directory restarted = start(before.encode());
+            Invariant.check(restarted.apply(log.getLast()).equals(applied)
+                    && Arrays.equals(restarted.base().encode(), directory.base().encode()),
+                    "a copy that starts from a base does the same");
+        }
         return applied;
+    }
+
+    Directory start(byte[] base) {
+        return Directory.start(genesis, Build.CURRENT, null, base, why -> {
+            throw new AssertionError(why);
+        });
     }
 
     SignedCommand command(List<? extends Change> changes) {

@@ -10,6 +10,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.liveness.WayRound;
 import dev.hawser.node.archive.ArchiveWatch;
@@ -107,9 +108,11 @@ public final class Node implements NodeContext, AutoCloseable {
         try {
             NodeFiles.secure(config, alarms::raise);
             Bundle bundle = config.bundle();
-            Directory directory = new Directory(bundle.genesis(config.cluster()), build);
+            Genesis genesis = bundle.genesis(config.cluster());
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
-            trust.pinned().ifPresent(directory::pin);
+            Directory directory = Directory.start(genesis, build, trust.pinned().orElse(null),
+                    Files.exists(bundle.directoryBase()) ? Files.readAllBytes(bundle.directoryBase()) : null,
+                    alarms::log);
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),

@@ -214,6 +214,11 @@ final class Wiring implements Platform, LinkHost {
     }
 
     @Override
+    public void keepDirectoryBase(byte[] base) throws IOException {
+        PrivateFiles.replace(parts.config().bundle().directoryBase(), base);
+    }
+
+    @Override
     public void directoryChanged() {
         seats.review(directory);
         keyRotation.directoryChanged();

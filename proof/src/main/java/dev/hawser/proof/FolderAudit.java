@@ -18,6 +18,7 @@ import dev.hawser.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,8 +62,10 @@ public final class FolderAudit {
             FolderScan scan = FolderScan.of(disk);
             ProofException.require(scan.cluster().equals(genesis.cluster()),
                     "its log is from cluster " + scan.cluster());
-            scan.directoryRecords().forEach(
-                    note -> audit.deltas.accept(WireReader.whole(note, in -> Delta.read(genesis.cluster(), in))));
+            // A node that started from the directory's base has stored the older deltas after newer ones.
+            scan.directoryRecords().stream().map(note -> WireReader.whole(note, in -> Delta.read(genesis.cluster(), in)))
+                    .sorted(Comparator.comparingLong(delta -> delta.entries().getFirst().index()))
+                    .forEach(audit.deltas::accept);
             for (int shard : scan.shards()) {
                 StoredBase base = scan.base(shard);
                 if (base != null) {

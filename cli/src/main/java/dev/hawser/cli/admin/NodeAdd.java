@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.AgreedBase;
 import dev.hawser.admin.DirectoryView;
 import dev.hawser.api.Limits;
 import dev.hawser.cli.cluster.LocalCluster;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,10 @@ public final class NodeAdd extends AdminCommand {
             DirectoryView view = admin.directory();
             Bundle.create(folder, admin.requireGenuine(view.topology()), view.topology(),
                     admin.evidence().position(view.version()).orElse(null), admin.authority(), node, Map.of());
+            Optional<byte[]> base = AgreedBase.fetch(admin.evidence());
+            if (base.isPresent()) {
+                PrivateFiles.replace(bundle.directoryBase(), base.get());
+            }
         }
         try {
             admin.awaitSpread(admin.order(List.of(new Change.AddNode(node))));
@@ -160,5 +166,6 @@ public final class NodeAdd extends AdminCommand {
                 Files.delete(file);
             }
         }
+        Files.deleteIfExists(bundle.directoryBase());
     }
 }

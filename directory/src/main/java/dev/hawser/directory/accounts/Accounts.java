@@ -12,11 +12,17 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.protocol.crypto.Domain;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,38 @@ public final class Accounts {
 
     public int nextShard() {
         return nextShard;
+    }
+
+    /** Returns a writer of these as they are now, for a base. */
+    public Consumer<WireWriter> capture() {
+        List<Tenant> allTenants = tenants.snapshot();
+        List<Credential> allCredentials = credentials.snapshot();
+        int next = nextShard;
+        return out -> out.list(allTenants, Tenant::write).list(allCredentials, Credential::write).number(next);
+    }
+
+    /** Only for accounts that are still as the genesis left them. */
+    public void load(WireReader in) {
+        for (int left = in.smallNumber(); left > 0; left--) {
+            Tenant tenant = Tenant.read(in, tree.size(), this::shared);
+            tree.add(tenant);
+            tenants.put(tenant);
+        }
+        for (Credential read : in.list(Integer.MAX_VALUE, Credential::read)) {
+            credentials.put(compact(read, name -> Objects.requireNonNull(tenants.get(name))));
+        }
+        nextShard = in.smallNumber();
+    }
+
+    private ShardRange shared(ShardRange range) {
+        return range.width() == 1 ? singleShards.computeIfAbsent(range.first(), _ -> range) : range;
+    }
+
+    /** Sorted, so that every node names the same missing tenant. The tenants' own strings are shared. */
+    private static Credential compact(Credential asked, Function<String, Tenant> tenant) {
+        String[] names = asked.tenants().stream().sorted().map(tenant).map(Tenant::name).toArray(String[]::new);
+        return new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),
+                asked.label().isEmpty() ? "" : asked.label());
     }
 
     /** Whether a credential, revoked or not, names only tenants that provisioners made. */
@@ -73,9 +111,7 @@ public final class Accounts {
             int widest = Math.min(shardCount, Limits.TENANT_SHARDS);
             require(change.width() >= 1 && change.width() <= widest,
                     () -> "a tenant of this cluster has from 1 to " + widest + " shards, not " + change.width());
-            ShardRange range = change.width() == 1
-                    ? singleShards.computeIfAbsent(cursor, first -> new ShardRange(first, 1, shardCount))
-                    : new ShardRange(cursor, change.width(), shardCount);
+            ShardRange range = shared(new ShardRange(cursor, change.width(), shardCount));
             cursor = (cursor + change.width()) % shardCount;
             // Two tenants with one id would share their streams, so a provisioner does not choose it.
             Id128 id = byProvisioner
@@ -104,10 +140,7 @@ public final class Accounts {
             require(!asked.admin() || asked.tenants().isEmpty(), () -> "an admin credential is for all tenants");
             require(!asked.access().isRole() || asked.tenants().isEmpty(),
                     () -> "a provisioner or monitor names no tenant");
-            // Sorted, so that every node names the same missing tenant. The tenants' own strings are shared.
-            String[] names = asked.tenants().stream().sorted().map(name -> tenant(name).name()).toArray(String[]::new);
-            newCredentials.put(asked.id(), new Credential(asked.id(), asked.check(), asked.access(), Set.of(names),
-                    asked.label().isEmpty() ? "" : asked.label()));
+            newCredentials.put(asked.id(), compact(asked, this::tenant));
         }
 
         public void revoke(long id) {

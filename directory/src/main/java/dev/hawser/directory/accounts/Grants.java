@@ -2,12 +2,16 @@ package dev.hawser.directory.accounts;
 
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeSpec;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Every {@link Grant}, at eight bytes for each credential of a bulk order. One thread adds; any thread reads. */
@@ -28,9 +32,29 @@ public final class Grants {
         int[] nodes = applied.stream().flatMap(Grants::nodesAdded).mapToInt(NodeSpec::id).toArray();
         long[] credentials = applied.stream().filter(Change.IssueCredential.class::isInstance)
                 .mapToLong(change -> ((Change.IssueCredential) change).credential().id()).toArray();
-        if (nodes.length + credentials.length > 0) {
-            orders.put(size.get(), new OfOrder(index, nodes, credentials));
-            size.addAndGet(nodes.length + credentials.length);
+        add(new OfOrder(index, nodes, credentials));
+    }
+
+    private void add(OfOrder order) {
+        int count = order.nodes.length + order.credentials.length;
+        if (count > 0) {
+            orders.put(size.get(), order);
+            size.addAndGet(count);
+        }
+    }
+
+    /** Returns a writer of these as they are now, for a base. */
+    public Consumer<WireWriter> capture() {
+        int count = size.get();
+        return out -> out.list(List.copyOf(orders.headMap(count).values()),
+                (order, to) -> to.number(order.index).numbers(Arrays.stream(order.nodes).boxed().toList())
+                        .list(Arrays.stream(order.credentials).boxed().toList(), (id, w) -> w.i64(id)));
+    }
+
+    public void load(WireReader in) {
+        for (int left = in.smallNumber(); left > 0; left--) {
+            add(new OfOrder(in.number(), in.numbers(Integer.MAX_VALUE).stream().mapToInt(node -> node).toArray(),
+                    in.list(Integer.MAX_VALUE, WireReader::i64).stream().mapToLong(id -> id).toArray()));
         }
     }
 

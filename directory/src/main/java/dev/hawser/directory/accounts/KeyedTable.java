@@ -63,6 +63,17 @@ public final class KeyedTable<K, V> {
         return new ListView<>(size.get(), this::latest);
     }
 
+    /** The same as they are now, whatever is put later. For the writer's thread, which it costs one copy of an array. */
+    public List<V> snapshot() {
+        Slots<V> copy = new Slots<>(new AtomicReferenceArray<>(slots.values.length()), slots.hashes);
+        for (int slot = 0; slot < copy.values.length(); slot++) {
+            copy.values.setPlain(slot, slots.values.getPlain(slot));
+        }
+        AtomicReferenceArray<V> order = added;
+        return new ListView<>(size.get(),
+                place -> Objects.requireNonNull(copy.values.get(find(copy, keyOf.apply(order.get(place))))));
+    }
+
     private V latest(int place) {
         return Objects.requireNonNull(get(keyOf.apply(added.get(place))));
     }

@@ -8,11 +8,14 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.CommandRefusedException;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,19 @@ public final class Provisioners {
             if (change instanceof Change.IssueCredential(Credential issued) && issued.access() == Access.PROVISIONER) {
                 standings.put(issued.id(), new Standing(authority, 0));
             }
+        }
+    }
+
+    /** Returns a writer of these as they are now, for a base. */
+    public Consumer<WireWriter> capture() {
+        List<Map.Entry<Long, Standing>> all = List.copyOf(new TreeMap<>(standings).entrySet());
+        return out -> out.list(all, (each, to) -> to.i64(each.getKey()).number(each.getValue().authority)
+                .number(each.getValue().spentBytes));
+    }
+
+    public void load(WireReader in) {
+        for (int left = in.smallNumber(); left > 0; left--) {
+            standings.put(in.i64(), new Standing(in.smallNumber(), in.number()));
         }
     }
 

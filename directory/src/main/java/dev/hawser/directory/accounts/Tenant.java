@@ -2,6 +2,10 @@ package dev.hawser.directory.accounts;
 
 import dev.hawser.api.ShardRange;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A tenant. Its id is a secret of the cluster: it ties entries and tokens to the tenant without naming it.
@@ -27,5 +31,15 @@ public record Tenant(String name, Id128 id, ShardRange shards, long bytesPerSeco
 
     Tenant with(Freeze changed) {
         return new Tenant(name, id, shards, bytesPerSecond, number, provisioned, changed);
+    }
+
+    void write(WireWriter out) {
+        shards.write(id.write(out.string(name)));
+        out.number(bytesPerSecond).bool(provisioned).u8(freeze.ordinal());
+    }
+
+    static Tenant read(WireReader in, int number, UnaryOperator<ShardRange> shared) {
+        return new Tenant(in.string(), Id128.read(in), shared.apply(ShardRange.read(in)), in.number(), number, in.bool(),
+                in.choice(List.of(Freeze.values())));
     }
 }

@@ -2,9 +2,12 @@ package dev.hawser.directory.topology;
 
 import dev.hawser.api.Reply;
 import dev.hawser.protocol.Shards;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** When each node's key floor last rose, and each shard last changed hands. Thread-safe. */
 public final class RetirementLog {
@@ -25,10 +28,27 @@ public final class RetirementLog {
         after.shards().forEach(shard -> {
             int settled = after.placement(shard).settled();
             if (settled > before.placement(shard).settled()) {
-                settlements.put(shard, new Change(index, Shards.ordinal(shard), settled));
+                settlements.put(Shards.ordinal(shard), new Change(index, Shards.ordinal(shard), settled));
                 newest = index;
             }
         });
+    }
+
+    /** Returns a writer of this as it is now, for a base. */
+    public synchronized Consumer<WireWriter> capture() {
+        List<List<Change>> both = List.of(List.copyOf(floors.values()), List.copyOf(settlements.values()));
+        return out -> both.forEach(changes -> out.list(changes,
+                (each, to) -> to.number(each.index).number(each.subject).number(each.value)));
+    }
+
+    public synchronized void load(WireReader in) {
+        for (Map<Integer, Change> changes : List.of(floors, settlements)) {
+            for (int left = in.smallNumber(); left > 0; left--) {
+                Change change = new Change(in.number(), in.smallNumber(), in.number());
+                changes.put(change.subject, change);
+                newest = Math.max(newest, change.index);
+            }
+        }
     }
 
     /** What a map of that version does not show. */

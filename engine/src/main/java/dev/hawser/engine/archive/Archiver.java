@@ -193,7 +193,7 @@ public final class Archiver {
 
     private void proceed() {
         ObjectStore store = loop.platform.archive();
-        while (store != null && lane.isIdle() && !turns.isEmpty()) {
+        while (store != null && publisher.isReady() && lane.isIdle() && !turns.isEmpty()) {
             HostedShard shard = shards.get(turns.remove());
             if (shard != null && leads(shard) && loop.now() - backlog(shard).retryAt >= 0) {
                 work(shard, backlog(shard), new ShardObjects(store, loop.cluster(), shard.id));

@@ -49,7 +49,7 @@ final class Trimmer {
     void trim(HostedShard shard, long through) {
         RaftLog log = shard.replica.log();
         ArchiveCertificate certificate = log.archived();
-        if (certificate == null || through > certificate.through()) {
+        if (certificate == null || through > certificate.through() || !publisher.isReady()) {
             return;
         }
         fetch(shard, certificate, true, base -> {

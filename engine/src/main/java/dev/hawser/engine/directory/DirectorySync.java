@@ -7,16 +7,10 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.peer.message.Message;
-import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +25,9 @@ public final class DirectorySync {
     private final Flusher flusher;
     private final FailureDetector failureDetector;
     private final Consumer<Set<Integer>> onAdvance;
-    /** The note that holds each delta, by the delta's last index. */
-    private final NavigableMap<Long, Integer> notes = new ConcurrentSkipListMap<>();
+    private final StoredDeltas stored;
+    private final Backfill backfill;
+    private final BaseKeeper bases;
     private final NoteRepairs noteRepairs;
     private final Set<Integer> serving = new HashSet<>();
     private final Set<Integer> forked = new HashSet<>();
@@ -52,32 +47,42 @@ public final class DirectorySync {
         noteRepairs = new NoteRepairs(loop, flusher, failureDetector);
         chain = new PinnedChain(loop.directory);
         pinner = new Pinner(loop, failureDetector);
+        stored = new StoredDeltas(loop, noteRepairs);
+        backfill = new Backfill(loop, flusher, failureDetector, stored);
+        bases = new BaseKeeper(loop, pinner::isStored);
     }
 
-    /** Stored deltas are verified again, like any others. What is missing after a bad one comes from peers. */
+    /** The stored deltas after the base are verified again, like any others. What is missing after a bad one comes from peers. */
     public void replay() {
-        for (int note = 0; note < loop.store.directoryRecordCount(); note++) {
-            Delta delta = read(note);
+        for (int note = firstNoteAfterBase(); note < loop.store.directoryRecordCount(); note++) {
+            Delta delta = stored.read(note);
             if (delta != null && loop.directory.apply(delta).advanced()) {
-                notes.put(loop.directory.version(), note);
-                noteRepairs.stored(note, delta);
+                stored.found(note, delta);
+                bases.onDelta();
             }
         }
     }
 
-    /** The last index of each delta that is stored here. From any thread. */
-    NavigableSet<Long> storedEnds() {
-        return notes.navigableKeySet();
+    /** Those that follow it are in later notes, among any older ones that the backfill has fetched. */
+    private int firstNoteAfterBase() {
+        long base = loop.directory.version();
+        for (int note = loop.store.directoryRecordCount() - 1; base > 0 && note > 0; note--) {
+            Delta delta = stored.read(note);
+            if (delta != null && delta.entries().getFirst().index() <= base + 1
+                    && delta.entries().getLast().index() > base) {
+                return note;
+            }
+        }
+        return 0;
     }
 
-    /** The encoding of one of those, or null if it is damaged. It may wait for the disk. */
-    byte @Nullable [] stored(long end) {
-        return loop.store.directoryRecord(Objects.requireNonNull(notes.get(end)));
+    /** Whether every delta from the genesis on is stored here. From any thread. */
+    boolean hasAllDeltas() {
+        return backfill.isDone();
     }
 
-    private @Nullable Delta read(int note) {
-        byte[] bytes = loop.store.directoryRecord(note);
-        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
+    StoredDeltas stored() {
+        return stored;
     }
 
     /** While the way to the pin is unknown only the peer that was asked is heard, so that no other can spoil it. */
@@ -86,6 +91,7 @@ public final class DirectorySync {
             pulling = false;
             pull(from);
         }
+        backfill.offer(deltas);
         return accept(deltas.stream().takeWhile(delta -> isOld(delta) || chain.admits(delta)).toList());
     }
 
@@ -106,12 +112,8 @@ public final class DirectorySync {
             Directory.Applied applied = loop.directory.apply(deltas.get(i));
             rejection = applied.rejection();
             if (applied.advanced()) {
-                WireWriter out = new WireWriter();
-                deltas.get(i).write(out);
-                int note = loop.store.directoryRecordCount();
-                noteRepairs.stored(note, deltas.get(i));
-                loop.store.addDirectoryRecord(out.toBytes());
-                notes.put(loop.directory.version(), note);
+                stored.add(deltas.get(i));
+                bases.onDelta();
                 changed.addAll(applied.changedShards());
             }
         }
@@ -135,7 +137,7 @@ public final class DirectorySync {
         if (after > chain.after()) {
             pull(from);
         } else if (after < loop.directory.version() && loop.platform.hasRoom(from) && serving.add(from)) {
-            List<Integer> wanted = notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).toList();
+            List<Integer> wanted = stored.notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).map(StoredDeltas.Note::number).toList();
             loop.offload(() -> read(wanted), deltas -> {
                 serving.remove(from);
                 flusher.send(from, new Message.Deltas(deltas));
@@ -147,7 +149,7 @@ public final class DirectorySync {
         List<Delta> deltas = new ArrayList<>();
         long bytes = 0;
         for (int note : wanted) {
-            Delta delta = bytes < REPLY_BYTES ? read(note) : null;
+            Delta delta = bytes < REPLY_BYTES ? stored.read(note) : null;
             if (delta == null) {
                 break;
             }
@@ -161,6 +163,8 @@ public final class DirectorySync {
     public void tick() {
         noteRepairs.tick();
         pinner.tick();
+        backfill.tick();
+        bases.tick();
         reportForks();
         // While tracing a late answer is not heard, so the wait allows for a large one.
         if (pulling && loop.now() - pulledAt > (chain.isTracing() ? loop.timeouts.request() : loop.timeouts.retry())) {

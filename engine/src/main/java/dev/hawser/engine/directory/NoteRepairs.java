@@ -11,11 +11,10 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  * recognised by its hashes. The next start checks it like any other note.
  */
 final class NoteRepairs {
-    private record Stored(LogPosition last, Hash checkpoint) {}
+    private record Stored(long first, LogPosition last, Hash checkpoint) {}
 
     private final Loop loop;
     private final Flusher flusher;
     private final FailureDetector failureDetector;
-    /** The notes that advanced the directory, by number. */
-    private final NavigableMap<Integer, Stored> stored = new TreeMap<>();
+    /** The notes that hold a part of the directory, by number. */
+    private final Map<Integer, Stored> stored = new HashMap<>();
+    private @Nullable Stored oldest;
     private final NavigableSet<Integer> lost = new TreeSet<>();
     private long turnedAt;
     private int turn;
@@ -46,13 +46,15 @@ final class NoteRepairs {
     }
 
     void stored(int note, Delta delta) {
-        stored.put(note, describe(delta));
+        Stored described = describe(delta);
+        stored.put(note, described);
+        oldest = oldest == null && described.first == 1 ? described : oldest;
     }
 
     private static Stored describe(Delta delta) {
         WireWriter checkpoint = new WireWriter();
         delta.checkpoint().write(checkpoint);
-        return new Stored(delta.entries().getLast().position(), Sha256.of(checkpoint));
+        return new Stored(delta.entries().getFirst().index(), delta.entries().getLast().position(), Sha256.of(checkpoint));
     }
 
     void tick() {
@@ -68,21 +70,17 @@ final class NoteRepairs {
     }
 
     private void ask() {
-        List<Integer> peers = lost.isEmpty() ? List.of() : failureDetector.peers(_ -> true);
-        if (!peers.isEmpty()) {
+        Stored wanted = lost.isEmpty() ? null : wanted(lost.first());
+        List<Integer> peers = wanted == null ? List.of() : failureDetector.peers(_ -> true);
+        if (wanted != null && !peers.isEmpty()) {
             askedEveryone = vainTurns > peers.size();
-            flusher.send(peers.get(turn % peers.size()), new Message.Pull(versionBefore(standIn(lost.first()))));
+            flusher.send(peers.get(turn % peers.size()), new Message.Pull(wanted.first - 1));
         }
     }
 
-    /** A note that advanced nothing only keeps the later ones' numbers, so a copy of the first will do. */
-    private int standIn(int note) {
-        return stored.containsKey(note) || stored.isEmpty() ? note : stored.firstKey();
-    }
-
-    private long versionBefore(int note) {
-        Map.Entry<Integer, Stored> before = stored.lowerEntry(note);
-        return before == null ? 0 : before.getValue().last.index();
+    /** A note that advanced nothing only keeps the later ones' numbers, so a copy of the oldest will do. */
+    private @Nullable Stored wanted(int note) {
+        return stored.getOrDefault(note, oldest);
     }
 
     void offer(List<Delta> deltas) {
@@ -93,9 +91,10 @@ final class NoteRepairs {
     }
 
     private boolean repair(int note, List<Delta> deltas) {
-        Delta copy = join(deltas, standIn(note));
+        Stored wanted = wanted(note);
+        Delta copy = wanted == null ? null : join(deltas, wanted);
         // Two leaders can publish the same entries in different deltas, so there may be no exact copy.
-        if (copy == null || !(askedEveryone || describe(copy).equals(stored.get(standIn(note))))) {
+        if (copy == null || !(askedEveryone || describe(copy).equals(wanted))) {
             return false;
         }
         WireWriter out = new WireWriter();
@@ -105,19 +104,17 @@ final class NoteRepairs {
     }
 
     /** One delta whose chain goes from the note's start to its end, or to that of a later one. Null if these have none. */
-    private @Nullable Delta join(List<Delta> deltas, int note) {
-        long first = versionBefore(note) + 1;
+    private @Nullable Delta join(List<Delta> deltas, Stored wanted) {
         List<Entry> chain = new ArrayList<>();
         for (Delta delta : deltas) {
             for (Entry entry : delta.entries()) {
-                if (chain.isEmpty() ? entry.index() == first : entry.follows(chain.getLast().position())) {
+                if (chain.isEmpty() ? entry.index() == wanted.first : entry.follows(chain.getLast().position())) {
                     chain.add(entry);
                 }
             }
             LogPosition end = delta.checkpoint().body().position();
             if (!chain.isEmpty() && chain.size() <= Delta.MAX_ENTRIES && chain.getLast().position().equals(end)
-                    && stored.tailMap(note).values().stream().takeWhile(each -> each.last.index() <= end.index())
-                            .anyMatch(each -> each.last.equals(end))) {
+                    && end.index() >= wanted.last.index() && end.equals(loop.directory.position(end.index()))) {
                 return new Delta(chain, delta.checkpoint());
             }
         }

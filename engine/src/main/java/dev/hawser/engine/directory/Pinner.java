@@ -48,7 +48,7 @@ final class Pinner {
         }
     }
 
-    private boolean isStored(long index) {
+    boolean isStored(long index) {
         List<Integer> holders = failureDetector
                 .peers(heartbeat -> heartbeat.directoryVersion() >= index
                         && failureDetector.holdsDirectoryOf(heartbeat));

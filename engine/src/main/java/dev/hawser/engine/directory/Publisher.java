@@ -36,6 +36,11 @@ public final class Publisher {
         genesis = loop.directory.genesis().encode();
     }
 
+    /** False while a node that started from the directory's base lacks older deltas. It must publish nothing until then. */
+    public boolean isReady() {
+        return sync.hasAllDeltas();
+    }
+
     /**
      * Returns once the store has given back the certificate, and the directory as far as this node has it. It waits for
      * the store, and throws {@link StoreException}.
@@ -56,7 +61,7 @@ public final class Publisher {
             publishedTo = store;
         }
         try {
-            progress = new Progress(packs.publish(genesis, sync.storedEnds(), this::delta, loop.platform.random()), "");
+            progress = new Progress(packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random()), "");
         } catch (StoreException failure) {
             progress = new Progress(progress.version, String.valueOf(failure.getMessage()));
             throw failure;
@@ -65,7 +70,7 @@ public final class Publisher {
     }
 
     private byte[] delta(long end) {
-        byte[] delta = sync.stored(end);
+        byte[] delta = sync.stored().encoded(end);
         if (delta == null) {
             throw new StoreException(StoreException.Kind.UNAVAILABLE,
                     "this node's copy of the directory is damaged, and is being repaired");
@@ -85,7 +90,7 @@ public final class Publisher {
         boolean leads = directory != null && directory.replica.leads();
         // Any node whose last try failed tries again, so that its trouble ends when the store's does.
         boolean due = (leads && progress().version < loop.directory.version()) || !progress().trouble.isEmpty();
-        if (busy || !due || loop.platform.archive() == null) {
+        if (busy || !due || !isReady() || loop.platform.archive() == null) {
             return;
         }
         busy = true;

@@ -3,6 +3,7 @@ package dev.hawser.engine.loop;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.peer.message.EncodedMessage;
 import dev.hawser.pools.Payer;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -69,6 +70,9 @@ public interface Platform {
 
     /** The directory copy has advanced: keys may have been issued or retired, and nodes removed. */
     void directoryChanged();
+
+    /** Replaces the directory's base in the bundle, durably. It waits for the disk, and is never called on the loop. */
+    void keepDirectoryBase(byte[] base) throws IOException;
 
     /** Whether clients' connections are still being moved to this node's new key, which takes a few seconds at most. */
     default boolean isMovingCallers() {

@@ -138,6 +138,11 @@ public record Bundle(Path folder) {
         return folder.resolve("restored");
     }
 
+    /** The directory's state at a recent entry. Without it a node applies the directory's whole log. */
+    public Path directoryBase() {
+        return folder.resolve("directory");
+    }
+
     /** The operator writes it, for an archive in S3. */
     public Path archiveCredentials() {
         return folder.resolve("archive-credentials");

@@ -14,9 +14,11 @@ import dev.hawser.admin.NodeVersion;
 import dev.hawser.admin.ReplicaStatus;
 import dev.hawser.admin.TenantInfo;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.DirectoryBase;
 import dev.hawser.directory.accounts.Grant;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Change;
@@ -36,7 +38,11 @@ import dev.hawser.protocol.quorum.Vouch;
 import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +93,8 @@ public final class AdminOperations {
                 (caller, call) -> admin.outcome(caller, WireReader.whole(call.body(), Id128::read)), PROVISIONER);
         operations.registerForAdmins(AdminClient.GENESIS,
                 (_, _) -> new Reply.Result(admin.directory.genesis().encode()));
+        operations.registerForAdmins(AdminClient.DIRECTORY_BASE,
+                (_, call) -> admin.directoryBase(WireReader.whole(call.body(), WireReader::number)));
         operations.registerForAdmins(AdminClient.ORDER, (_, call) -> admin.order(call.body()), PROVISIONER);
         operations.registerBlocking(AdminClient.ACCESS,
                 (caller, _) -> result(out -> out.u8(caller.access().ordinal())));
@@ -197,6 +205,17 @@ public final class AdminOperations {
         return position == null
                 ? Reply.Failure.of(ErrorCode.BEHIND, "this node does not hold that entry of the directory")
                 : result(position::write);
+    }
+
+    /** A piece of the base, or nothing if there is none. Pieces count from its end, so the first is its digest. */
+    private Reply directoryBase(long taken) throws IOException {
+        try (FileChannel file = FileChannel.open(node.config().bundle().directoryBase())) {
+            long end = Math.max(0, file.size() - taken);
+            int length = (int) Math.min(end, taken == 0 ? DirectoryBase.DIGEST_BYTES : Limits.PAGE_BYTES);
+            return new Reply.Result(Channels.newInputStream(file.position(end - length)).readNBytes(length));
+        } catch (NoSuchFileException none) {
+            return new Reply.Result(new byte[0]);
+        }
     }
 
     private DirectoryView view() {

@@ -31,7 +31,7 @@ public abstract class Check implements Watcher {
                 new OldDisks(world),
                 new RetiredKeys(world), new OneLeader(world), new Answered(world), new TrueOutcomes(world),
                 new Landmarks(world), new BlockLandmarks(world), new RunsNeedTheirLevel(world), new WayBack(world),
-                new OnlyArchivedIsTrimmed(world))
+                new OnlyArchivedIsTrimmed(world), new WholeDirectory(world))
                 .forEach(world::watch);
     }
 

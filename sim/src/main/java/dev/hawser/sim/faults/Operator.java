@@ -131,7 +131,7 @@ public final class Operator {
         if (lastNode == topology().nodes().size()) {
             int node = ++lastNode;
             order(List.of(new Change.AddNode(Keys.spec(node))),
-                    outcome -> world.addMachine(node,
+                    outcome -> world.enrol(node,
                             Math.max(KeyRank.of(outcome.authority(), 1), world.history.directory().eras().keyFloor()))
                             .start());
         }

@@ -6,6 +6,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import dev.hawser.api.LeaseClock;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.Engine;
@@ -63,6 +64,7 @@ public final class Boot implements Platform {
     private long pausedAt;
     private long pausedNanos;
     private boolean ended;
+    private boolean startedFromBase;
 
     Boot(World world, Machine machine, String name) {
         this.world = world;
@@ -83,9 +85,11 @@ public final class Boot implements Platform {
                 LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
         store = opened;
         world.tell(watcher -> watcher.opened(this, opened));
-        Directory directory = new Directory(world.keys.genesis());
-        if (machine.pin != null) {
-            directory.pin(machine.pin);
+        Directory directory = Directory.start(world.keys.genesis(), Build.CURRENT, machine.pin, machine.directoryBase,
+                this::log);
+        startedFromBase = directory.version() > 0;
+        if (startedFromBase) {
+            world.reach(Landmark.DIRECTORY_FROM_BASE);
         }
         engine = new Engine(world.shape.settings(node()).withLocalRetention(world.localRetentionBytes), machine.signer,
                 directory, opened,
@@ -112,6 +116,10 @@ public final class Boot implements Platform {
     public boolean leads(int shard) {
         Replica replica = engine().replica(shard);
         return replica != null && replica.leads();
+    }
+
+    public boolean startedFromBase() {
+        return startedFromBase;
     }
 
     public boolean isAlive() {
@@ -308,6 +316,11 @@ public final class Boot implements Platform {
     public void connect(Map<Integer, String> peers) {
         wanted = new TreeSet<>(peers.keySet());
         later(world.vary(world.shape.linkNanos()), () -> world.network.maintain(this));
+    }
+
+    @Override
+    public void keepDirectoryBase(byte[] base) {
+        machine.directoryBase = base;
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class Machine {
     /** The position of the directory that the bundle pins. */
     @Nullable
     LogPosition pin;
+    byte @Nullable [] directoryBase;
     Signer signer;
     boolean firstBoot;
 

@@ -11,6 +11,7 @@ import dev.hawser.directory.topology.Topology;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.Restored;
 import dev.hawser.restore.Seed;
@@ -18,12 +19,14 @@ import dev.hawser.storage.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +85,24 @@ public final class World {
         return machines.getLast();
     }
 
+    /** As {@code node add} does, it puts in the bundle the base that most of the directory's members have, if there is one. */
+    public Machine enrol(int node, long keyRank) {
+        List<Integer> members = history.directory().topology().placement(Shards.DIRECTORY).current();
+        List<byte[]> bases = machines.stream().filter(machine -> members.contains(machine.node))
+                .flatMap(machine -> Stream.ofNullable(machine.directoryBase))
+                .toList();
+        Machine added = addMachine(node, keyRank);
+        added.directoryBase = bases.stream().filter(base -> bases.stream().filter(other -> Arrays.equals(base, other))
+                .count() >= Shards.majority(members.size())).findFirst().orElse(null);
+        return added;
+    }
+
     /** Copies a machine's bundle to another, which has an empty disk. */
     public Machine addTwin(Machine original) {
         Machine twin = new Machine(this, original.signer, true);
         twin.knownFloors.putAll(original.knownFloors);
         twin.pin = original.pin;
+        twin.directoryBase = original.directoryBase;
         original.markBehind();
         machines.add(twin);
         return twin;

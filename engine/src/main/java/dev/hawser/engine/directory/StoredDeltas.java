@@ -1,0 +1,56 @@
+package dev.hawser.engine.directory;
+
+import dev.hawser.engine.loop.Loop;
+import dev.hawser.peer.message.Delta;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** Which of the store's notes holds each of the directory's deltas. The loop adds; any thread reads. */
+final class StoredDeltas {
+    /** A note's number, and the first index of its delta. */
+    record Note(int number, long first) {}
+
+    private final Loop loop;
+    private final NoteRepairs repairs;
+    /** By the delta's last index. */
+    final NavigableMap<Long, Note> notes = new ConcurrentSkipListMap<>();
+
+    StoredDeltas(Loop loop, NoteRepairs repairs) {
+        this.loop = loop;
+        this.repairs = repairs;
+    }
+
+    void add(Delta delta) {
+        WireWriter out = new WireWriter();
+        delta.write(out);
+        found(loop.store.directoryRecordCount(), delta);
+        loop.store.addDirectoryRecord(out.toBytes());
+    }
+
+    void found(int note, Delta delta) {
+        notes.merge(delta.entries().getLast().index(), new Note(note, delta.entries().getFirst().index()),
+                (old, found) -> found.first < old.first ? found : old);
+        repairs.stored(note, delta);
+    }
+
+    NavigableSet<Long> ends() {
+        return notes.navigableKeySet();
+    }
+
+    /** The encoding of the delta that ends there, or null if it is damaged. It may wait for the disk. */
+    byte @Nullable [] encoded(long end) {
+        return loop.store.directoryRecord(Objects.requireNonNull(notes.get(end)).number);
+    }
+
+    /** Null if it is damaged. It may wait for the disk. */
+    @Nullable
+    Delta read(int note) {
+        byte[] bytes = loop.store.directoryRecord(note);
+        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
+    }
+}

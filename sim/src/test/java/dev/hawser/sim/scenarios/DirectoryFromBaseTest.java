@@ -1,0 +1,84 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hawser.directory.Directory;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.sim.faults.Archivist;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import org.junit.jupiter.api.Test;
+
+/** A node starts from the directory's base, and gets the older deltas afterwards. Each play ends by checking those. */
+class DirectoryFromBaseTest {
+    private static final Shape THREE_OF_SIX = Shape.plain(6, 3, 1);
+
+    private static Directory directory(Machine machine) {
+        return machine.boot().engine().directory();
+    }
+
+    /** Returns the index of the newest base. */
+    private static long grow(Stage s, int past) {
+        while (s.world.history.directory().version() <= past + 2) {
+            s.operator.createTenant("t" + s.world.history.directory().version(), 1, _ -> {});
+            s.recover();
+        }
+        s.run(3 * SECOND);
+        return past;
+    }
+
+    @Test
+    void anEmptiedNodeKnowsTheDirectoryBeforeItHearsAnyPeer() {
+        Stage.play(THREE_OF_SIX, s -> {
+            long base = grow(s, 64);
+            s.a.wipe();
+            s.a.start();
+            assertEquals(base, directory(s.a).version());
+            assertNotNull(directory(s.a).tenant(Stage.TENANT));
+            assertEquals(0, s.a.boot().store().directoryRecordCount());
+            s.recover();
+            s.within(30 * SECOND, "it stores the older deltas",
+                    () -> s.a.boot().store().directoryRecordCount() >= s.b.boot().store().directoryRecordCount());
+
+            // Its notes are now out of order, and a restart still finds all that follow the base.
+            s.run(SECOND);
+            s.a.kill();
+            s.a.start();
+            assertEquals(s.world.history.directory().position(), directory(s.a).position());
+        });
+    }
+
+    @Test
+    void anAddedNodeStartsFromTheMembersBase() {
+        Stage.play(THREE_OF_SIX, s -> {
+            grow(s, 32);
+            s.operator.addNode();
+            s.until("it is added", () -> s.world.machines().size() == 7);
+            assertTrue(s.world.machine(7).boot().startedFromBase());
+            s.recover();
+            s.moveAndWait(s.world.machine(7), s.a, s.b);
+        });
+    }
+
+    @Test
+    void nodesThatAllBeganFromBasesArchiveTheWholeDirectory() {
+        Stage.play(THREE_OF_SIX, s -> {
+            grow(s, 32);
+            for (Machine machine : s.nodes) {
+                machine.wipe();
+                machine.start();
+                s.recover();
+                s.run(5 * SECOND);
+            }
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            archivist.flushAll();
+            assertEquals(s.world.history.directory().position(),
+                    EraChoice.read(s.world.archive, s.world.cluster(), null).directory().position());
+        });
+    }
+}
