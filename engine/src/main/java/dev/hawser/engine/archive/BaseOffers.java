@@ -6,6 +6,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -42,6 +43,10 @@ final class BaseOffers {
         if (areInForce(shard.id, certificate.statement().generation(), certificate.seals())) {
             set.host.send(backlog.node(), new Message.BaseOffer(shard.id, certificate));
         } else if (committedIsNewest) {
+            // A leader with no majority steps down about when its wait for the checkpoint would end.
+            if (backlog.urgency() == Urgency.BLOCKING) {
+                copy.start(backlog);
+            }
             long index = shard.replica.log().committedControlIndex();
             loop.<@Nullable SealedBatch>offload(() -> read(shard.id, index), control -> link(shard, backlog, control));
         } else {
