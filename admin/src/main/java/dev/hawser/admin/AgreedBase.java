@@ -26,7 +26,8 @@ public final class AgreedBase {
                 node -> calls.directoryBase(node, 0).thenApply(AgreedBase::digest),
                 given -> quorum.agreed(given).isPresent(), Duration.ZERO)).given();
         return quorum.agreed(digests).flatMap(agreed -> agreed)
-                .flatMap(digest -> digests.keySet().stream().filter(node -> digests.get(node).equals(Optional.of(digest)))
+                .flatMap(digest -> digests.keySet().stream()
+                        .filter(node -> digests.get(node).equals(Optional.of(digest)))
                         .map(node -> download(calls, node, digest)).flatMap(Optional::stream).findFirst());
     }
 

@@ -47,7 +47,8 @@ final class Absences {
 
     Consumer<WireWriter> capture() {
         List<Map.Entry<Pair, Stamp>> all = Map.copyOf(reports).entrySet().stream()
-                .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Pair::absent).thenComparingInt(Pair::reporter)))
+                .sorted(Map.Entry
+                        .comparingByKey(Comparator.comparingInt(Pair::absent).thenComparingInt(Pair::reporter)))
                 .toList();
         return out -> out.list(all, (each, to) -> to.number(each.getKey().absent).number(each.getKey().reporter)
                 .number(each.getValue().index).number(each.getValue().timeMillis));

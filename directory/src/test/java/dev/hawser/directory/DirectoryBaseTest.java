@@ -32,7 +32,8 @@ class DirectoryBaseTest {
                 .toList());
         cluster.commit(cluster.sign(new SignedCommand(order, "ada", 0, List.of(raise)), 0));
         while (cluster.directory.version() < 70) {
-            assertNull(cluster.run(cluster.tenant("t" + cluster.directory.version(), 1), new Change.SetQuota("t1", 7 + cluster.directory.version())));
+            assertNull(cluster.run(cluster.tenant("t" + cluster.directory.version(), 1),
+                    new Change.SetQuota("t1", 7 + cluster.directory.version())));
             DirectoryBase base = cluster.directory.takeBase();
             if (base != null) {
                 taken.add(base);
@@ -80,7 +81,8 @@ class DirectoryBaseTest {
         assertFalse(restarted.isPast(cluster.log.get(32)));
         assertFalse(restarted.isPast(cluster.delta(restarted.position(9), List.of(new byte[]{1}))));
         assertFalse(restarted.isPast(new Delta(old.entries(), cluster.log.get(8).checkpoint())));
-        assertFalse(restarted.isPast(new Delta(old.entries(), new Checkpoint(proof.body(), proof.seals().subList(0, 2)))));
+        assertFalse(
+                restarted.isPast(new Delta(old.entries(), new Checkpoint(proof.body(), proof.seals().subList(0, 2)))));
         assertFalse(restarted.isPast(
                 new Delta(old.entries(), new Checkpoint(proof.body(), cluster.log.get(8).checkpoint().seals()))));
     }

@@ -63,7 +63,8 @@ public final class FolderAudit {
             ProofException.require(scan.cluster().equals(genesis.cluster()),
                     "its log is from cluster " + scan.cluster());
             // A node that started from the directory's base has stored the older deltas after newer ones.
-            scan.directoryRecords().stream().map(note -> WireReader.whole(note, in -> Delta.read(genesis.cluster(), in)))
+            scan.directoryRecords().stream()
+                    .map(note -> WireReader.whole(note, in -> Delta.read(genesis.cluster(), in)))
                     .sorted(Comparator.comparingLong(delta -> delta.entries().getFirst().index()))
                     .forEach(audit.deltas::accept);
             for (int shard : scan.shards()) {

@@ -145,7 +145,8 @@ final class OldCluster {
                 volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
             }
             long attempt = random.nextLong();
-            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt, volume.upload(objects, attempt, () -> {}),
+            BaseBuilder builder = BaseBuilder.writing(objects, previous, attempt,
+                    volume.upload(objects, attempt, () -> {}),
                     (_, _) -> true, volume);
             Base base = null;
             while (base == null) {

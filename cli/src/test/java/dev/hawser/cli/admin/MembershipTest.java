@@ -1,14 +1,19 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.admin.AdminClient;
 import dev.hawser.client.Profile;
+import dev.hawser.directory.DirectoryBase;
+import dev.hawser.node.config.Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +55,35 @@ class MembershipTest {
             assertTrue(replicasOn(cluster, 2) >= 8);
             cluster.status().get("shards").forEach(shard -> assertEquals(5, shard.get("members").size()));
         }
+    }
+
+    @Test
+    void anAddedNodeStartsFromTheBaseThatMostMembersHave() throws Exception {
+        try (var cluster = new OperatedCluster(dir, 3, 2, Map.of())) {
+            for (int tenant = 0; tenant < 20; tenant++) {
+                cluster.ok("tenant create t" + tenant);
+            }
+            cluster.await("bases", () -> Stream.of(1, 2, 3).allMatch(node -> Files.exists(base(cluster, node))));
+            byte[] base = Files.readAllBytes(base(cluster, 2));
+            // It gives the true digest, and other bytes.
+            cluster.misreport(1, AdminClient.DIRECTORY_BASE,
+                    piece -> piece.length > DirectoryBase.DIGEST_BYTES ? new byte[piece.length] : piece);
+            cluster.ok(
+                    "node add --host 127.0.0.1 --zone z --out " + cluster.bundle(4) + " --port " + cluster.sparePort);
+            assertArrayEquals(base, Files.readAllBytes(base(cluster, 4)));
+
+            cluster.start(4);
+            cluster.ok("shards rebalance --measure 1");
+            cluster.await("the older deltas",
+                    () -> cluster.running(4).engine().store().directoryRecordCount() >= cluster
+                            .running(2).engine().store().directoryRecordCount());
+            cluster.stop(4);
+            cluster.ok("verify --data " + cluster.bundle(4).resolve("data"));
+        }
+    }
+
+    private static Path base(OperatedCluster cluster, int node) {
+        return new Bundle(cluster.bundle(node)).directoryBase();
     }
 
     @Test

@@ -39,7 +39,8 @@ public record Tenant(String name, Id128 id, ShardRange shards, long bytesPerSeco
     }
 
     static Tenant read(WireReader in, int number, UnaryOperator<ShardRange> shared) {
-        return new Tenant(in.string(), Id128.read(in), shared.apply(ShardRange.read(in)), in.number(), number, in.bool(),
+        return new Tenant(in.string(), Id128.read(in), shared.apply(ShardRange.read(in)), in.number(), number,
+                in.bool(),
                 in.choice(List.of(Freeze.values())));
     }
 }

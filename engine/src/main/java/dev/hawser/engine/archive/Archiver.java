@@ -222,13 +222,14 @@ public final class Archiver {
             }, base -> backlog.published = base);
         } else if (isDue(shard, backlog, newest) && backlog.proposal == null && proposals < MOST_PROPOSALS
                 && trimming.mayCut(shard)) {
-            run(shard, backlog, new VolumeCutter(loop, lane, proofs, objects, newest, committed, volumeBytes()), base -> {
-                trouble = "";
-                proposals++;
-                trimming.onCut(shard.id);
-                backlog.proposal = new Unarchived.Proposal(base, loop.now());
-                pursueProposal(shard);
-            });
+            run(shard, backlog, new VolumeCutter(loop, lane, proofs, objects, newest, committed, volumeBytes()),
+                    base -> {
+                        trouble = "";
+                        proposals++;
+                        trimming.onCut(shard.id);
+                        backlog.proposal = new Unarchived.Proposal(base, loop.now());
+                        pursueProposal(shard);
+                    });
         }
     }
 

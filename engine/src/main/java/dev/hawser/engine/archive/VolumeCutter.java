@@ -29,7 +29,8 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private @Nullable Base previous;
     private @Nullable BaseBuilder builder;
 
-    VolumeCutter(Loop loop, Lane lane, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest, long committed,
+    VolumeCutter(Loop loop, Lane lane, Proofs proofs, ShardObjects objects, @Nullable ArchiveCertificate newest,
+            long committed,
             long mostBytes) {
         this.loop = loop;
         this.lane = lane;

@@ -137,7 +137,8 @@ public final class DirectorySync {
         if (after > chain.after()) {
             pull(from);
         } else if (after < loop.directory.version() && loop.platform.hasRoom(from) && serving.add(from)) {
-            List<Integer> wanted = stored.notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS).map(StoredDeltas.Note::number).toList();
+            List<Integer> wanted = stored.notes.tailMap(after, false).values().stream().limit(REPLY_DELTAS)
+                    .map(StoredDeltas.Note::number).toList();
             loop.offload(() -> read(wanted), deltas -> {
                 serving.remove(from);
                 flusher.send(from, new Message.Deltas(deltas));

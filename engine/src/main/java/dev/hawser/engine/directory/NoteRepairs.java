@@ -54,7 +54,8 @@ final class NoteRepairs {
     private static Stored describe(Delta delta) {
         WireWriter checkpoint = new WireWriter();
         delta.checkpoint().write(checkpoint);
-        return new Stored(delta.entries().getFirst().index(), delta.entries().getLast().position(), Sha256.of(checkpoint));
+        return new Stored(delta.entries().getFirst().index(), delta.entries().getLast().position(),
+                Sha256.of(checkpoint));
     }
 
     void tick() {

@@ -61,7 +61,8 @@ public final class Publisher {
             publishedTo = store;
         }
         try {
-            progress = new Progress(packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random()), "");
+            progress = new Progress(packs.publish(genesis, sync.stored().ends(), this::delta, loop.platform.random()),
+                    "");
         } catch (StoreException failure) {
             progress = new Progress(progress.version, String.valueOf(failure.getMessage()));
             throw failure;
