@@ -27,7 +27,7 @@ public final class AgreedBase {
                 given -> quorum.agreed(given).isPresent(), Duration.ZERO)).given();
         return quorum.agreed(digests).flatMap(agreed -> agreed)
                 .flatMap(digest -> digests.keySet().stream()
-                        .filter(node -> digests.get(node).equals(Optional.of(digest)))
+                        .filter(node -> Optional.of(digest).equals(digests.get(node)))
                         .map(node -> download(calls, node, digest)).flatMap(Optional::stream).findFirst());
     }
 

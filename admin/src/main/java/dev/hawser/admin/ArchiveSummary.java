@@ -58,6 +58,15 @@ public record ArchiveSummary(@Nullable ArchiveLocation location, int era, Map<In
         return shards.values().stream().mapToLong(NodeArchive.Shard::bytes).sum();
     }
 
+    /** The entries that the shards' leaders have trimmed. */
+    public long trimmedEntries() {
+        return shards.values().stream().mapToLong(NodeArchive.Shard::trimmed).sum();
+    }
+
+    public long archivedEntries() {
+        return shards.values().stream().mapToLong(NodeArchive.Shard::archived).sum();
+    }
+
     public long waitingBytes() {
         return shards.values().stream().mapToLong(NodeArchive.Shard::waitingBytes).sum();
     }

@@ -42,6 +42,11 @@ public record StoreSettings(long cacheBytes, int chunkBytes, int groupBytes, int
         return Math.min(4 * memtableEvents, 8 * KIB);
     }
 
+    /** The most disk for a cache of the archive's filters. */
+    public long filterFileBytes() {
+        return 1024 * cacheBytes;
+    }
+
     /** The heap for what the index will need of uncommitted runs. Beyond it they are spilled. */
     public long runSummaryBytes() {
         return 256L * memtableEvents;

@@ -1,6 +1,7 @@
 package dev.hawser.storage;
 
 import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,12 @@ public interface Trims {
     void keep(int shard, ObjectId object, byte[] bytes) throws IOException;
 
     byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException;
+
+    /** Puts a page of an archived table in a cache on this disk, which may drop it at any time. */
+    void shelve(PageRef page, byte[] bytes);
+
+    /** What that cache has in the page's place, which the caller checks. */
+    byte @Nullable [] shelved(PageRef page);
 
     /** Deletes the copies that no base names. Every base must be durable, and none be on its way. */
     void sweepKept() throws IOException;

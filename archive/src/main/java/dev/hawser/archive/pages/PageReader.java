@@ -7,13 +7,17 @@ import java.util.Arrays;
 import java.util.function.Function;
 
 /** Reads one shard's pages through a cache. No page is decoded before it has been checked. */
-public record PageReader(int shard, Source source, PageCache cache) {
+public record PageReader(int shard, Source source, PageCache cache, Shelf shelf) {
     static final int LEAST_WINDOW_BYTES = 256 << 10;
     private static final int MOST_WINDOW_BYTES = 4 << 20;
     /** A decoded page takes up to about this many times its bytes. */
     private static final int DECODED_WEIGHT = 3;
 
     private record Window(int shard, ObjectId object, int offset) {}
+
+    public PageReader(int shard, Source source, PageCache cache) {
+        this(shard, source, cache, Shelf.NONE);
+    }
 
     /** The cache for a reader of so many objects at once, each in order. */
     public static PageCache cacheForScans(int scans) {
@@ -22,13 +26,27 @@ public record PageReader(int shard, Source source, PageCache cache) {
 
     /** The page as {@code decode} makes it, which must be the same function whenever that page is asked for. */
     public <T> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode) {
+        return decoded(page, type, decode, false);
+    }
+
+    /** The same, for a page that may be worth keeping on the shelf too. */
+    public <T> T decoded(PageRef page, Class<T> type, Function<byte[], T> decode, boolean shelves) {
         Object cached = cache.get(page.hash());
         if (type.isInstance(cached)) {
             return type.cast(cached);
         }
-        T decoded = decode.apply(bytes(page));
+        T decoded = decode.apply(shelves ? throughShelf(page) : bytes(page));
         cache.put(page.hash(), decoded, DECODED_WEIGHT * page.length());
         return decoded;
+    }
+
+    private byte[] throughShelf(PageRef page) {
+        byte[] bytes = shelf.get().apply(page);
+        if (bytes == null || !page.matches(bytes)) {
+            bytes = bytes(page);
+            shelf.put().accept(page, bytes);
+        }
+        return bytes;
     }
 
     public byte[] bytes(PageRef page) {

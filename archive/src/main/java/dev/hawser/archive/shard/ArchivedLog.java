@@ -17,6 +17,7 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Stretch;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,9 @@ public final class ArchivedLog {
 
     /** An entry's position, and the high half of its owner's id. */
     public record Slot(LogPosition position, long owner) {}
+
+    /** Where the stretch that ends at an index lies. */
+    public record Piece(long last, PageRef page) {}
 
     private final Hash cluster;
     private final Base base;
@@ -70,6 +74,21 @@ public final class ArchivedLog {
     private PageRef pageOf(byte[] key, long index) {
         Table table = base.index().get(tableOf(index));
         return PageRef.read(new WireReader(Objects.requireNonNull(Tables.ceiling(indexPages, table, key)).value()));
+    }
+
+    /** The stretches from the one that holds an entry to the end of its volume. It reads none of them. */
+    public List<Piece> restOfVolume(long index) {
+        List<Piece> pieces = new ArrayList<>();
+        for (long next = index; next <= base.end().index(); next = pieces.getLast().last + 1) {
+            Row row = Objects.requireNonNull(
+                    Tables.ceiling(indexPages, base.index().get(tableOf(next)), Keys.stretch(next)));
+            PageRef page = PageRef.read(new WireReader(row.value()));
+            if (!pieces.isEmpty() && !pieces.getLast().page.object().equals(page.object())) {
+                break;
+            }
+            pieces.add(new Piece(Keys.lastIndexOf(row.key()), page));
+        }
+        return pieces;
     }
 
     private int tableOf(long index) {

@@ -21,6 +21,10 @@ final class Keys {
         return ByteBuffer.allocate(1 + Long.BYTES).put(STRETCH).putLong(lastIndex).array();
     }
 
+    static long lastIndexOf(byte[] stretchKey) {
+        return ByteBuffer.wrap(stretchKey).getLong(1);
+    }
+
     /** To the page of {@link Slots} that ends at this index. */
     static byte[] slots(long lastIndex) {
         return ByteBuffer.allocate(1 + Long.BYTES).put(SLOTS).putLong(lastIndex).array();

@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.Content;
 import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
@@ -35,13 +36,23 @@ public final class Volume {
     }
 
     public void add(Stretch stretch) {
+        encode(stretch);
+        System.arraycopy(encoding.array(), 0, room(size + encoding.size()), size, encoding.size());
+        size += encoding.size();
+        weight += stretch.weight();
+    }
+
+    /** Whether the stretch is, byte for byte, that page of a volume. */
+    public boolean isPage(Stretch stretch, PageRef page) {
+        encode(stretch);
+        return page.matches(encoding.toBytes());
+    }
+
+    private void encode(Stretch stretch) {
         switch (stretch) {
             case Run run -> run.write(encoding.reset().bool(true));
             case SealedBatch batch -> batch.write(encoding.reset().bool(false));
         }
-        System.arraycopy(encoding.array(), 0, room(size + encoding.size()), size, encoding.size());
-        size += encoding.size();
-        weight += stretch.weight();
     }
 
     /** Its array, made at least this long. */

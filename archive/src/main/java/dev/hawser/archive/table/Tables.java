@@ -25,7 +25,9 @@ public final class Tables {
     private static @Nullable Row descend(PageReader pages, Table table, byte[] key, boolean exact) {
         PageRef at = table.root();
         for (int height = table.height();; height--) {
-            TablePage page = pages.decoded(at, TablePage.class, TablePage::decode);
+            // Each new id that is not in order needs the way to a filter, and nearly none a leaf.
+            TablePage page = pages.decoded(at, TablePage.class, TablePage::decode,
+                    exact && (height > 0 || table.height() == 0));
             int place = page.ceiling(key);
             Row row = place == page.rows().size() ? null : page.rows().get(place);
             if (row == null || height == 0) {

@@ -27,7 +27,7 @@ public final class ArchiveStatusCommand extends AdminCommand {
     record NodeRow(int id, long freeBytes, long bytesPerDay, @Nullable Double daysOfDiskLeft,
             @Nullable String trouble) {}
 
-    record ShardRow(int id, long commit, long archived, long bytes, long lagBytes, long lagSeconds) {}
+    record ShardRow(int id, long commit, long archived, long trimmed, long bytes, long lagBytes, long lagSeconds) {}
 
     private static final int MOST_NODES = 20;
 
@@ -67,9 +67,11 @@ public final class ArchiveStatusCommand extends AdminCommand {
                         ArchiveLine.text(node.daysOfDiskLeft), Objects.toString(node.trouble, "-")))
                 .toList()));
         if (shards) {
-            lines.addAll(Table.of("SHARD COMMIT ARCHIVED SIZE LAG",
-                    report.shards.stream().map(shard -> List.<Object>of(shard.id, shard.commit, shard.archived,
-                            Sizes.of(shard.bytes), shard.lagSeconds + " s")).toList()));
+            lines.addAll(Table.of("SHARD COMMIT ARCHIVED TRIMMED SIZE LAG",
+                    report.shards.stream()
+                            .map(shard -> List.<Object>of(shard.id, shard.commit, shard.archived, shard.trimmed,
+                                    Sizes.of(shard.bytes), shard.lagSeconds + " s"))
+                            .toList()));
         }
         lines.forEach(line -> printRow(line, line));
     }
@@ -82,6 +84,7 @@ public final class ArchiveStatusCommand extends AdminCommand {
     private static List<ShardRow> rows(ClusterStatus status, ArchiveSummary archive) {
         return archive.shards().values().stream()
                 .map(each -> new ShardRow(each.shard(), status.shard(each.shard()).commit(), each.archived(),
+                        each.trimmed(),
                         each.bytes(), each.waitingBytes(),
                         Math.ceilDiv(each.waitingMillis(), 1000)))
                 .toList();

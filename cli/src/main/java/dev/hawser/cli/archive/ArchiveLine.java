@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param daysOfDiskLeft on {@code fullestNode}, if nothing more were trimmed; null while no log grows
  */
 public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int era, long bytes, long lagBytes,
-        long lagSeconds, @Nullable Double daysOfDiskLeft, @Nullable Integer fullestNode) {
+        long lagSeconds, long archivedEntries, long trimmedEntries, @Nullable Double daysOfDiskLeft,
+        @Nullable Integer fullestNode) {
     public static ArchiveLine of(ArchiveSummary archive) {
         ArchiveLocation location = archive.location();
         Integer fullest = archive.fullest();
         return new ArchiveLine(location == null ? null : location.url(),
                 location == null || !location.isS3() ? null : location.endpoint(), archive.era(), archive.bytes(),
-                archive.waitingBytes(), archive.lagSeconds(),
+                archive.waitingBytes(), archive.lagSeconds(), archive.archivedEntries(), archive.trimmedEntries(),
                 fullest == null ? null : days(Objects.requireNonNull(archive.nodes().get(fullest))), fullest);
     }
 
@@ -44,6 +45,11 @@ public record ArchiveLine(@Nullable String url, @Nullable String endpoint, int e
                 + (lagSeconds == 0 && lagBytes == 0
                         ? ", with no lag."
                         : "; it lags by " + lagSeconds + " s and " + Sizes.of(lagBytes) + ".")
-                + (disk.isEmpty() ? "" : " Untrimmed: " + disk + ".");
+                + (trimmedEntries == 0
+                        ? ""
+                        : " Of its entries, "
+                                + Math.ceilDiv(100 * trimmedEntries, Math.max(trimmedEntries, archivedEntries))
+                                + "% are trimmed.")
+                + (disk.isEmpty() ? "" : " If trimming stopped: " + disk + ".");
     }
 }

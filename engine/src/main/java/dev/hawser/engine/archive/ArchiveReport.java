@@ -15,10 +15,11 @@ public record ArchiveReport(String trouble, long directoryVersion, List<Shard> s
      * One of the tenants' shards.
      *
      * @param certified what the newest committed certificate says
+     * @param trimmed the last index that this node no longer holds
      * @param bytes in the archive, as last read from there
      * @param waitingBytes an estimate of what is committed and not archived
      * @param waitingMillis the age of the oldest event among that
      */
-    public record Shard(int shard, @Nullable ArchiveStatement certified, long bytes, long waitingBytes,
+    public record Shard(int shard, @Nullable ArchiveStatement certified, long trimmed, long bytes, long waitingBytes,
             long waitingMillis) {}
 }

@@ -368,6 +368,7 @@ public final class Archiver {
     private ArchiveReport.Shard report(HostedShard shard, Unarchived backlog) {
         ArchiveCertificate newest = shard.replica.log().archived();
         return new ArchiveReport.Shard(shard.id, newest == null ? null : newest.statement(),
+                loop.store.trims().trimmed(shard.id),
                 backlog.published == null ? 0 : backlog.published.totals().bytes(), waitingBytes(shard, backlog),
                 waitingMillis(backlog));
     }

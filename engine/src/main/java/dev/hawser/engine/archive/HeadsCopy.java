@@ -8,19 +8,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sees to it that this disk has a sound copy of a base's heads, an object at a time. */
 final class HeadsCopy implements ArchiveJobs.Work<Base> {
     private final Histories histories;
     private final Trims trims;
-    private final Supplier<Base> source;
+    private final ArchiveJobs.Work<Base> source;
     private final Set<PageRef> alreadyKept;
     private final ArrayDeque<PageRef> left = new ArrayDeque<>();
     private @Nullable Base base;
 
-    HeadsCopy(Histories histories, Trims trims, Supplier<Base> source, Set<PageRef> alreadyKept) {
+    HeadsCopy(Histories histories, Trims trims, ArchiveJobs.Work<Base> source, Set<PageRef> alreadyKept) {
         this.histories = histories;
         this.trims = trims;
         this.source = source;
@@ -30,7 +29,10 @@ final class HeadsCopy implements ArchiveJobs.Work<Base> {
     @Override
     public @Nullable Base step() {
         if (base == null) {
-            base = source.get();
+            base = source.step();
+            if (base == null) {
+                return null;
+            }
             base.kept().stream().filter(object -> !alreadyKept.contains(object)).forEach(left::add);
         } else {
             copy(base.shard(), left.remove());

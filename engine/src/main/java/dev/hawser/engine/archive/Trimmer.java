@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
@@ -52,7 +53,7 @@ final class Trimmer {
         if (certificate == null || through > certificate.through() || !publisher.isReady()) {
             return;
         }
-        fetch(shard, certificate, true, base -> {
+        fetch(shard, new Preparation(shard.id, certificate, through), base -> {
             LogPosition trimmed = log.position(through);
             if (trimmed != null && through > loop.store.trims().trimmed(shard.id)
                     && base.end().index() <= shard.committed() && log.holds(base.end())) {
@@ -72,7 +73,7 @@ final class Trimmer {
         if (replica.log().holds(end) && inForce.getAsBoolean()) {
             replica.goOnFrom(end);
         } else if (replica.mayStartFrom(end)) {
-            fetch(shard, certificate, false, base -> {
+            fetch(shard, () -> set.histories.objects(shard.id).base(certificate.statement().base()), base -> {
                 if (base.end().equals(end) && replica.mayStartFrom(end) && inForce.getAsBoolean()) {
                     loop.store.rebase(new StoredBase(certificate, base, end));
                     replica.startFrom(base);
@@ -82,13 +83,35 @@ final class Trimmer {
     }
 
     /** Runs {@code then} once the base has been read, and its heads are on this disk. */
-    private void fetch(HostedShard shard, ArchiveCertificate certificate, boolean publish, Consumer<Base> then) {
-        start(shard, new HeadsCopy(set.histories, loop.store.trims(), () -> {
-            if (publish) {
-                publisher.publish(certificate);
+    private void fetch(HostedShard shard, ArchiveJobs.Work<Base> source, Consumer<Base> then) {
+        start(shard, new HeadsCopy(set.histories, loop.store.trims(), source, keptNow(shard)), then);
+    }
+
+    /** Reads back what must be in the archive before a trim. */
+    private final class Preparation implements ArchiveJobs.Work<Base> {
+        private final int shard;
+        private final ArchiveCertificate certificate;
+        private final long through;
+        private @Nullable Base base;
+        private @Nullable LastLook look;
+
+        Preparation(int shard, ArchiveCertificate certificate, long through) {
+            this.shard = shard;
+            this.certificate = certificate;
+            this.through = through;
+        }
+
+        @Override
+        public @Nullable Base step() {
+            if (look != null) {
+                return look.step() ? base : null;
             }
-            return set.histories.objects(shard.id).base(certificate.statement().base());
-        }, keptNow(shard)), then);
+            publisher.publish(certificate);
+            ShardObjects objects = set.histories.objects(shard);
+            base = objects.base(certificate.statement().base());
+            look = new LastLook(loop, objects, base, set.histories.volumePages, through);
+            return null;
+        }
     }
 
     private Set<PageRef> keptNow(HostedShard shard) {

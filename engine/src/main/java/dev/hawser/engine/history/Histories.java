@@ -3,6 +3,7 @@ package dev.hawser.engine.history;
 import dev.hawser.api.Reply;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.loop.Loop;
@@ -39,7 +40,8 @@ public final class Histories {
     final Loop loop;
     private final Waits deadlines;
     final PageCache indexPages;
-    final PageCache volumePages;
+    public final PageCache volumePages;
+    final Shelf filters;
     /** The shards whose copy of their streams' heads has failed its check. */
     public final Set<Integer> damagedHeads = ConcurrentHashMap.newKeySet();
     /** Trimmed entries that a checkpoint has just been asked for. For the loop. */
@@ -50,6 +52,7 @@ public final class Histories {
         health = new ArchiveHealth(loop);
         indexPages = new PageCache(loop.settings.tailBytes() / 4);
         volumePages = new PageCache(loop.settings.tailBytes() / 4);
+        filters = new Shelf(loop.store.trims()::shelved, loop.store.trims()::shelve);
         local = new History(this, null);
         deadlines = new Waits(loop);
     }

@@ -233,7 +233,7 @@ public final class History implements StoreReads {
             int shard = stored.base().shard();
             Source source = source(shard);
             log = new ArchivedLog(shared.loop.cluster(), stored.base(),
-                    new PageReader(shard, source, shared.indexPages),
+                    new PageReader(shard, source, shared.indexPages, shared.filters),
                     new PageReader(shard, source, shared.volumePages));
             if (wait != null) {
                 lastRead = log;

@@ -8,8 +8,8 @@ import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.cli.support.Json;
 import dev.hawser.client.ClientOptions;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.Profile;
+import dev.hawser.client.feed.Feeds;
 import dev.hawser.directory.records.Access;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -72,6 +72,9 @@ public final class BenchCommand extends HawserCommand {
 
     @Option(names = "--audit-by-feed", description = "The same in log order, through the feed of all tenants. It is far quicker on trimmed events.")
     boolean auditByFeed;
+
+    @Option(names = "--random-ids", description = "Give events ids in no order, which must be sought in an archive.")
+    boolean randomIds;
 
     @Option(names = "--timeline", description = "Also report each second.")
     boolean timeline;
@@ -178,7 +181,7 @@ public final class BenchCommand extends HawserCommand {
             key = admin.provisioning().createCredential(Access.READ_WRITE, List.of(), tenants.name()).key();
         }
         return new Streams(workload, tenants.names(), tenants.locate(client.withKey(key)), key, unique + "-",
-                new Payloads(payloadSeed));
+                new Payloads(payloadSeed, randomIds));
     }
 
     private ClientOptions options(double requests, Reply.Routes routes) {

@@ -7,16 +7,22 @@ import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Incompressible events that describe themselves: any event read back can be checked with nothing kept. */
-record Payloads(long seed) {
+record Payloads(long seed, boolean randomIds) {
     private static final String TYPE = "Bench";
+    private static final long FIXED_WIDTH = 10_000_000_000L;
     private static final long GOLDEN = 0x9E3779B97F4A7C15L;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    Payloads(long seed) {
+        this(seed, false);
+    }
 
     /** The event that is number {@code sequence} among those sent to a stream. */
     Event event(int stream, int sequence, int bytes) {
         long state = mix(seed + mix((long) stream << 32 | sequence));
-        // A stream's ids rise, by length and then by bytes, as those that the client generates do.
-        String id = sequence + "-" + bytes + "-" + HexFormat.of().toHexDigits(state);
+        String noise = HexFormat.of().toHexDigits(state);
+        // Otherwise a stream's ids rise, by length and then by bytes, as those that the client generates do.
+        String id = randomIds ? noise + "-" + (FIXED_WIDTH + sequence) : sequence + "-" + bytes + "-" + noise;
         byte[] data = new byte[bytes];
         int at = 0;
         for (; at + Long.BYTES <= bytes; at += Long.BYTES) {
@@ -32,7 +38,10 @@ record Payloads(long seed) {
     /** The sequence number of an event that is, byte for byte, one of this stream's; otherwise 0. */
     int sequenceOf(int stream, Event event) {
         try {
-            int sequence = Integer.parseInt(event.id(), 0, Math.max(event.id().indexOf('-'), 0), 10);
+            String id = event.id();
+            int sequence = randomIds
+                    ? (int) (Long.parseLong(id.substring(id.indexOf('-') + 1)) - FIXED_WIDTH)
+                    : Integer.parseInt(id, 0, Math.max(id.indexOf('-'), 0), 10);
             return event.equals(event(stream, sequence, event.data().length)) ? sequence : 0;
         } catch (NumberFormatException e) {
             return 0;

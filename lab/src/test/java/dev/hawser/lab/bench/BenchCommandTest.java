@@ -77,7 +77,7 @@ class BenchCommandTest {
     @Test
     void theFeedsAuditCountsEveryEvent() throws IOException {
         JsonNode report = json(
-                "bench --json --audit-by-feed --rate 200 --seconds 1 --warmup 0 --tenants 8 --timeout 60");
+                "bench --json --audit-by-feed --random-ids --rate 200 --seconds 1 --warmup 0 --tenants 8 --timeout 60");
         assertTrue(report.required("acknowledged").asLong() > 0);
         assertEquals(report.required("acknowledged").asLong(), report.requiredAt("/audit/events").asLong());
         assertEquals(0, report.required("wrong").asInt());

@@ -53,7 +53,8 @@ public final class ArchiveWatch {
                 EraChoice.number(engine.directory().eras().term()), report.directoryVersion(), trouble(report),
                 report.shards().stream()
                         .map(each -> new NodeArchive.Shard(each.shard(),
-                                each.certified() == null ? 0 : each.certified().end().index(), each.bytes(),
+                                each.certified() == null ? 0 : each.certified().end().index(), each.trimmed(),
+                                each.bytes(),
                                 each.waitingBytes(), each.waitingMillis()))
                         .toList());
     }

@@ -14,10 +14,13 @@ import dev.hawser.api.StreamHead;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.Id128;
@@ -30,8 +33,11 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -228,6 +234,72 @@ class TrimmingTest {
                 Stage.assertRefused(s.ask(leader, withId(s, ids.get(i), "2")), ErrorCode.ID_CONFLICT);
             }
             assertEquals(6, commit(s, withId(s, "5", "1")).version());
+        });
+    }
+
+    @Test
+    void filtersOnDiskLetRandomIdsThroughAnOutageAndARestart() {
+        play(s -> {
+            IntStream.range(0, 400).forEach(at -> commit(s, withId(s, "z" + (1000 + at), "1")));
+            trimAll(s, 1);
+            Machine leader = s.leader(members(s));
+            s.dam(Message.CertifySeal.class, s.a, s.b, s.c);
+            s.commit(List.of(leader), withId(s, "a0000", "1"));
+            s.run(SECOND);
+
+            s.world.archive.set(Fault.DOWN, 1);
+            leader.kill();
+            leader.start();
+            s.within(60 * SECOND, "it leads again", () -> s.replica(leader).takesProposals());
+            assertEquals(402, s.commit(List.of(leader), withId(s, "a0001", "1")).version());
+            Stage.assertRefused(s.ask(leader, withId(s, "z1007", "1")), ErrorCode.UNAVAILABLE);
+        });
+    }
+
+    /** Archives some events that no node has trimmed, spoils their first volume, and then lets the nodes trim. */
+    private static void playWithSpoiltVolume(BiConsumer<Map<String, byte[]>, String> spoil,
+            BiConsumer<Stage, String> script) {
+        Stage.play(THREE_OF_SIX, s -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            IntStream.range(0, 21).forEach(_ -> commit(s, s.newAppend()));
+            archivist.flushAll();
+            ShardObjects stored = new ShardObjects(s.world.archive, s.world.cluster(), 0);
+            List<Base> bases = new ArrayList<>();
+            ArchiveAudit.verify(stored, s.replica(s.leader(members(s))).log().archived().statement().base(),
+                    (_, _) -> true, bases::addFirst);
+            String volume = stored.name(new ObjectId(bases.getFirst().attempt(), 0));
+            spoil.accept(objects(s), volume);
+            s.world.localRetentionBytes = 1;
+            for (Machine machine : members(s)) {
+                machine.kill();
+                machine.start();
+                s.recover();
+            }
+            script.accept(s, volume);
+            trimAll(s, 1);
+            assertEquals(23, s.read(s.a, null).events().size());
+        });
+    }
+
+    private static Map<String, byte[]> objects(Stage s) {
+        return ((MemoryStore) s.world.archive.faultless()).objects();
+    }
+
+    @Test
+    void aVolumeThatTheStoreHasLostIsWrittenAgainBeforeItIsTrimmed() {
+        playWithSpoiltVolume(Map::remove, (s, volume) -> s.within(30 * SECOND, "it is back, and a node says so",
+                () -> objects(s).containsKey(volume) && members(s).stream()
+                        .anyMatch(member -> member.boot().alarms().toString().contains("written again"))));
+    }
+
+    @Test
+    void aDamagedVolumeHoldsTheTrimUntilItIsDeleted() {
+        playWithSpoiltVolume((objects, volume) -> Arrays.fill(objects.get(volume), (byte) 7), (s, volume) -> {
+            assertNothingIsTrimmed(s, 0);
+            assertTrue(s.a.boot().alarms().toString().contains("lost or changed an object"));
+            objects(s).remove(volume);
         });
     }
 

@@ -74,7 +74,7 @@ public final class LogStore implements Store {
                 address -> background.mender.found(address, address + 1));
         runs = new RunReader(catalog, reader, log.reader(), settings.runEntries());
         recordWriter = new RecordWriter(log, recovery, background, settings);
-        trims = new LogTrims(disk, state, files, log, catalog, reader);
+        trims = LogTrims.open(disk, state, files, log, catalog, reader, settings);
         synced = log.synced();
         recordWriter.open(recovery);
     }

@@ -1,6 +1,8 @@
 package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.PageRef;
+import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.StoredBase;
 import dev.hawser.storage.Trims;
 import dev.hawser.storage.catalog.Catalog;
@@ -20,10 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** See {@link Trims}. */
 record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog,
-        StoreReader reader) implements Trims {
+        StoreReader reader, SlotFile filters) implements Trims {
     private static final String KEPT = "heads-";
     private static final Pattern KEPT_NAME = Pattern.compile(KEPT + "[0-9]+-[0-9a-f]{16}-[0-9]+");
     private static final int SAMPLES = 8;
+    private static final int FILTER_PARTS = 16;
+
+    static LogTrims open(Disk disk, DiskState state, LogFiles files, Log log, Catalog catalog, StoreReader reader,
+            StoreSettings settings) throws IOException {
+        return new LogTrims(disk, state, files, log, catalog, reader, new SlotFile(disk, state, "filters",
+                Math.min(settings.filterFileBytes(), roomBytes(disk, files) / FILTER_PARTS)));
+    }
 
     @Override
     public @Nullable StoredBase base(int shard) {
@@ -69,6 +78,10 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
 
     @Override
     public long roomBytes() throws IOException {
+        return roomBytes(disk, files);
+    }
+
+    private static long roomBytes(Disk disk, LogFiles files) throws IOException {
         return files.segments().stream().mapToLong(Segment::fileBytes).sum() + disk.freeBytes();
     }
 
@@ -85,6 +98,16 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     @Override
     public byte[] kept(int shard, ObjectId object, int offset, int length) throws IOException {
         return WholeFiles.read(disk, name(shard, object), offset, length);
+    }
+
+    @Override
+    public void shelve(PageRef page, byte[] bytes) {
+        filters.put(page.hash().a(), bytes);
+    }
+
+    @Override
+    public byte @Nullable [] shelved(PageRef page) {
+        return filters.get(page.hash().a(), page.length());
     }
 
     @Override

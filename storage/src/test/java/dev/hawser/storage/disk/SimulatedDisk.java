@@ -273,7 +273,8 @@ public final class SimulatedDisk {
     }
 
     synchronized long freeBytes() {
-        return capacity == Long.MAX_VALUE ? capacity : Math.max(0, capacity - usedBytes());
+        // Far more than any test needs, and little enough to be added to.
+        return capacity == Long.MAX_VALUE ? 1L << 50 : Math.max(0, capacity - usedBytes());
     }
 
     synchronized long secret() {

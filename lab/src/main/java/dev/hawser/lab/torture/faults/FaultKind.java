@@ -34,6 +34,8 @@ public enum FaultKind {
     FLUSH(Group.STORE, ArchiveFaults::flush),
     LOST_STORE(Group.STORE, ArchiveFaults::unmount),
     LYING_STORE(Group.STORE, ArchiveFaults::lie),
+    SLOW_STORE(Group.STORE, ShimFaults::slowStore),
+    FULL_STORE(Group.STORE, ShimFaults::fillStore),
     REVOKE(Group.ALONE, Changes::revoke),
     REVOKE_CUT_OFF(Group.ALONE, Changes::revokeWhileCutOff),
     REVOKE_KEYS(Group.ALONE, Retirements::revokeKeys),
@@ -80,6 +82,7 @@ public enum FaultKind {
             case ADD -> rig.hasSparePorts();
             case REMOVE -> rig.hasSparePorts() || rig.members().size() > Genesis.DEFAULT_REPLICAS;
             case DRAIN, REPAIR -> rig.members().size() > Genesis.DEFAULT_REPLICAS;
+            case SLOW_STORE, FULL_STORE -> rig.hasShim();
             default -> group != Group.SHIM || rig.hasShim();
         };
     }

@@ -64,7 +64,9 @@ public enum Scenario {
                             step -> withFramesHeld(step, held -> held.operate("keys", "rotate", "--all")))),
                     List.of(new Nemesis.Named("remove-in-flight", Scenario::removeWithFramesHeld)));
             case ARCHIVE -> Stream.of(FaultKind.FLUSH, FaultKind.LOST_STORE, FaultKind.FLUSH, FaultKind.LYING_STORE,
-                    FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL).map(Nemesis.Named::of)
+                    FaultKind.FULL_STORE, FaultKind.SLOW_STORE,
+                    FaultKind.EMPTY_DISK, FaultKind.FLUSH, FaultKind.MOVE, FaultKind.KILL_ALL)
+                    .filter(kind -> kind.possibleOn(rig)).map(Nemesis.Named::of)
                     .map(List::of).toList();
             case MOVES -> List.of(List.of(new Nemesis.Named("move-rotate-late", Scenario::moveWhileLate)));
         };

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 final class ShimFaults {
     private static final List<Duration> JUMPS = List.of(Duration.ofSeconds(2), Duration.ofMinutes(20),
             Duration.ofHours(13), Duration.ofDays(400));
+    private static final List<Integer> STORE_DELAYS = List.of(100, 1000, Integer.MAX_VALUE);
 
     private ShimFaults() {}
 
@@ -33,6 +34,26 @@ final class ShimFaults {
         step.linger();
         step.recorder.add(new Line.Fence(Line.Fence.Kind.NO_SYNC, start, step.recorder.now(), nodes));
         set(step, nodes, Shim.Dial.SYNC_STALLED, 0);
+    }
+
+    static void fillStore(Step step) throws IOException, InterruptedException {
+        impairStore(step, Shim.Dial.STORE_FULL, 1);
+    }
+
+    /** From a store that is far away to one that hangs for as long as the fault lasts. */
+    static void slowStore(Step step) throws IOException, InterruptedException {
+        impairStore(step, Shim.Dial.STORE_DELAY_MILLIS, STORE_DELAYS.get(step.random.nextInt(STORE_DELAYS.size())));
+    }
+
+    private static void impairStore(Step step, Shim.Dial dial, long value) throws IOException, InterruptedException {
+        Collection<Integer> nodes = step.rig.everyone();
+        step.note(dial + "=" + value);
+        set(step, nodes, dial, value);
+        try {
+            step.lingerWithWritesIfAlone();
+        } finally {
+            set(step, nodes, dial, 0);
+        }
     }
 
     /** The wall clock jumps, and later jumps back. */

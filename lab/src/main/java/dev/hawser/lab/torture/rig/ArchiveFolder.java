@@ -11,7 +11,7 @@ import java.util.List;
 /** The rig's archive. Nodes reach it through a link, which can lead to an empty folder, as a lost mount does. */
 public final class ArchiveFolder {
     private final Path link;
-    private final Path objects;
+    final Path objects;
     private final Path underTheMount;
 
     ArchiveFolder(Path dir) throws IOException {

@@ -109,7 +109,7 @@ public final class Rig implements Closeable {
                 Network.addressSeenBy(node) + " " + Network.HOST + "\n");
         cluster.setJvmOptions(node, List.of("-Djdk.net.hosts.file=" + hosts, "-Xms64m", "-Xmx512m"));
         if (shim != null) {
-            cluster.setEnvironment(node, shim.environmentOf(cluster.node(node)));
+            cluster.setEnvironment(node, shim.environmentOf(cluster.node(node), archive));
         }
         network.add(node, firstPort(node));
         members.add(node);

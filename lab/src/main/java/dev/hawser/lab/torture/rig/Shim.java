@@ -10,12 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Fills and stalls a node's disk, and moves its clock, through a library that is preloaded into its process. */
 public final class Shim {
     /** In the order of the numbers in a node's control file; see {@code shim.c}. */
     public enum Dial {
-        DISK_FULL, SYNC_STALLED, WRITE_STALLED, CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, CUT_BASE_PORT, ONLY_PID
+        DISK_FULL, SYNC_STALLED, WRITE_STALLED, CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, CUT_BASE_PORT, ONLY_PID, STORE_FULL, STORE_DELAY_MILLIS
     }
 
     private final Path folder;
@@ -39,10 +40,11 @@ public final class Shim {
         return new Shim(folder);
     }
 
-    Map<String, String> environmentOf(LocalNode node) throws IOException {
+    Map<String, String> environmentOf(LocalNode node, @Nullable ArchiveFolder archive) throws IOException {
         Files.write(control(node.id()), new byte[Dial.values().length * Long.BYTES]);
         return Map.of("LD_PRELOAD", folder.resolve("shim.so").toString(), "SHIM_CONTROL",
-                control(node.id()).toString(), "SHIM_DATA", node.data().toString());
+                control(node.id()).toString(), "SHIM_DATA", node.data().toString(), "SHIM_STORE",
+                archive == null ? "" : archive.objects.toString());
     }
 
     /** Takes effect at once, and lasts across the node's restarts. */

@@ -1,6 +1,6 @@
 /*
  * Preloaded into the nodes of `hawser torture` and of the benchmarks' faults. It fills, stalls or slows the files under
- * $SHIM_DATA, shifts the wall clock and drops peers' traffic, as the numbers in the file $SHIM_CONTROL say. While they
+ * $SHIM_DATA and $SHIM_STORE, shifts the wall clock and drops peers' traffic, as the numbers in the file $SHIM_CONTROL say. While they
  * are zero it only passes calls on.
  */
 #define _GNU_SOURCE
@@ -27,17 +27,20 @@ struct control {
     int64_t cut_base_port;
     /* If not 0, those two apply to this process alone. */
     int64_t only_pid;
+    /* For the archive's files: no write finds space; each read and write takes this much longer. */
+    int64_t store_full, store_delay_millis;
 };
 
 static const struct control calm;
 static const volatile struct control *control = &calm;
-static const char *data;
+static const char *data, *store;
 
 #define REAL(name) ({ static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
 
 __attribute__((constructor)) static void start(void) {
     const char *path = getenv("SHIM_CONTROL");
     data = getenv("SHIM_DATA");
+    store = getenv("SHIM_STORE");
     int fd = path && data ? open(path, O_RDONLY) : -1;
     void *mapped = fd < 0 ? MAP_FAILED : mmap(NULL, sizeof calm, PROT_READ, MAP_SHARED, fd, 0);
     if (mapped == MAP_FAILED) {
@@ -52,10 +55,20 @@ static int in_data(const char *path) {
     return strncmp(path, data, strlen(data)) == 0;
 }
 
-static int is_data(int fd) {
+static int is_under(const char *folder, int fd) {
     char link[32], path[PATH_MAX] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, sizeof path - 1) > 0 && in_data(path);
+    return folder && readlink(link, path, sizeof path - 1) > 0 && strncmp(path, folder, strlen(folder)) == 0;
+}
+
+static int is_data(int fd) {
+    return is_under(data, fd);
+}
+
+static void wait_for_store(int fd) {
+    if (control->store_delay_millis && is_under(store, fd)) {
+        for (int slept = 0; slept < control->store_delay_millis; slept += 5) usleep(5000);
+    }
 }
 
 static void stall(const volatile int64_t *dial, int fd) {
@@ -90,9 +103,15 @@ static int is_cut(int fd) {
 static int refuses_write(int fd) {
     stall(&control->write_stalled, fd);
     if ((control->sync_stalled || control->sync_delay_millis) && (fcntl(fd, F_GETFL) & O_DSYNC)) before_sync(fd);
-    if (!control->disk_full || !is_data(fd)) return 0;
+    wait_for_store(fd);
+    if (!(control->disk_full && is_data(fd)) && !(control->store_full && is_under(store, fd))) return 0;
     errno = ENOSPC;
     return 1;
+}
+
+ssize_t read(int fd, void *bytes, size_t count) {
+    wait_for_store(fd);
+    return REAL(read)(fd, bytes, count);
 }
 
 ssize_t write(int fd, const void *bytes, size_t count) {

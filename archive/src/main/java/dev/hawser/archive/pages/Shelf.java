@@ -1,0 +1,11 @@
+package dev.hawser.archive.pages;
+
+import dev.hawser.protocol.archive.PageRef;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A cache behind the one in memory, and far larger. What it gives may be anything. */
+public record Shelf(Function<PageRef, byte @Nullable []> get, BiConsumer<PageRef, byte[]> put) {
+    public static final Shelf NONE = new Shelf(_ -> null, (_, _) -> {});
+}
