@@ -29,11 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs six nodes and the common commands in one process, so that the launcher can record the classes they load. */
 public final class Rehearsal {
-    private static final int LONG_APPENDS = 24;
+    private static final int LONG_EVENTS = 12_000;
     /** Two replica sets, so that a move has something to copy. */
     private static final int NODES = 6;
 
@@ -96,15 +98,13 @@ public final class Rehearsal {
     private static void rehearseLongReads(LocalCluster cluster, String export) throws IOException {
         InProcess hawser = new InProcess(cluster.adminProfile());
         hawser.run("", "tenant", "create", "long", "--shards", "2");
-        try (HawserClient client = cluster.connect()) {
-            String data = "[" + "{\"name\": \"a b\", \"n\":-1.5,\"of\":[12345,true,null]},".repeat(12) + "{}]";
-            for (int i = 0; i < LONG_APPENDS; i++) {
-                client.append("long", "s" + i % 2, Stream.generate(() -> Events.json("T", data)).limit(500).toList());
-            }
-        }
+        String data = "[" + "{\"name\": \"a b\", \"n\":-1.5,\"of\":[12345,true,null]},".repeat(12) + "{}]";
+        hawser.run(IntStream.range(0, LONG_EVENTS).mapToObj(id -> "{\"tenant\":\"long\",\"stream\":\"s" + id % 2
+                + "\",\"id\":\"e" + id + "\",\"type\":\"T\",\"data\":" + data + "}\n").collect(Collectors.joining()),
+                "import", "-");
         hawser.run("", "read", "long", "s0", "--json");
         hawser.run("", "read", "long", "--json");
-        hawser.run("", "read", "long", "--follow", "--limit", "" + 500 * LONG_APPENDS, "--json");
+        hawser.run("", "read", "long", "--follow", "--limit", "" + LONG_EVENTS, "--json");
         hawser.run("", "export", "long", "--out", export);
         hawser.run("", "verify", export);
     }
@@ -116,6 +116,9 @@ public final class Rehearsal {
         String token = hawser.json("text", "append", "t", "s", "--id", "2", "--expect", "1").path("token").asText();
         hawser.run("", "read", "t", "s");
         hawser.json("", "read", "t", "s", "--token", token);
+        hawser.run("", "read", "t", "--group", "g");
+        hawser.run("", "position", "list", "t");
+        hawser.run("", "stream", "list", "t");
         hawser.run("", "status");
         hawser.json("", "status");
         hawser.run("", "receipt", "t", "s", "1", "--out", receipt);

@@ -330,7 +330,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static void checkSize(long bytes) {
         if (bytes > HttpLimits.BODY_BYTES) {
             throw Problem.of(ErrorCode.TOO_LARGE, "a body holds at most " + HttpLimits.BODY_BYTES
-                    + " bytes, and an append at most " + Limits.APPEND_BYTES + " bytes of data");
+                    + " bytes, and an append at most " + Limits.APPEND_BYTES + " bytes of data; send more in parts");
         }
     }
 

@@ -143,6 +143,10 @@ public final class EventLines {
         if (text.equals("{")) {
             return "an object goes on over several lines; `jq -c .` puts each on one";
         }
+        if (cause.contains("more follows")) {
+            return cause.replace("send one JSON object",
+                    "put one object on each line, and give curl --data-binary, since -d drops line ends");
+        }
         return cause.contains("unknown field")
                 ? cause + "; move it into metadata, or leave it out with " + ignoreOption
                 : cause;

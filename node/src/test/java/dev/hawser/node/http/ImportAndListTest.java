@@ -78,6 +78,8 @@ class ImportAndListTest {
         assertTrue(cluster.post(1, key, "/v1/import", saved).text("detail").contains("the parameter ignore"));
         assertEquals("{\"events\":4000,\"written\":1500,\"skipped\":2500}",
                 cluster.post(1, key, "/v1/import?ignore=at,by", saved).body());
+        assertTrue(
+                cluster.post(1, key, "/v1/import", start.replace("\n", "")).text("detail").contains("--data-binary"));
         assertEquals("0", cluster.post(1, key, "/v1/import", "").text("events"));
         assertEquals(IntStream.range(0, 3000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(), cluster
                 .get(2, key, "/v1/tenants/moved/streams/s0/events?limit=1000").json().findValuesAsText("id"));
