@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
     protected final Channel channel;
     private final Queue<T> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final AtomicBoolean timerSet = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable drain = this::drain;
     private final Runnable scheduleDrain = this::scheduleDrain;
@@ -73,6 +75,21 @@ public abstract class Framed<T> extends ChannelInboundHandlerAdapter {
             WakeBatch.atEnd(scheduleDrain);
         } else {
             scheduleDrain();
+        }
+    }
+
+    /** The item leaves after this long, or with an item that does not wait. */
+    protected final void enqueueWithin(T item, long nanos) {
+        outbox.add(item);
+        if (!timerSet.get() && timerSet.compareAndSet(false, true)) {
+            try {
+                channel.eventLoop().schedule(() -> {
+                    timerSet.set(false);
+                    drain();
+                }, nanos, TimeUnit.NANOSECONDS);
+            } catch (RejectedExecutionException shuttingDown) {
+                dropAll();
+            }
         }
     }
 

@@ -41,6 +41,8 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     private final Identity node;
     private final Listener listener;
+    private final AppendPace pace = new AppendPace(System.nanoTime());
+    private int encodedBytes;
 
     private NodeConnection(Sockets.Secured secured, Listener listener) {
         super(secured.channel());
@@ -165,7 +167,12 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     /** The same, with {@code shown} in place of the request's key. */
     public void send(long id, Request request, String shown) {
-        enqueue(new Outgoing(id, request, shown));
+        long wait = request instanceof Request.Append ? pace.waitNanos(System.nanoTime()) : 0;
+        if (wait > 0) {
+            enqueueWithin(new Outgoing(id, request, shown), wait);
+        } else {
+            enqueue(new Outgoing(id, request, shown));
+        }
     }
 
     /** Asks the node for a sign of life, which moves {@link #heardNanos()}. */
@@ -175,7 +182,12 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     @Override
     protected void encode(Outgoing item, WireWriter out) {
+        int start = out.size();
         Envelopes.writeRequest(item.id(), item.request(), item.shown(), out);
+        encodedBytes += out.size() - start;
+        if (item.request() instanceof Request.Append) {
+            pace.sent(item.id(), System.nanoTime());
+        }
     }
 
     /**
@@ -184,6 +196,8 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
      */
     @Override
     protected void written(ChannelFuture write) {
+        pace.wrote(encodedBytes, System.nanoTime());
+        encodedBytes = 0;
         if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
             socket.config().setTcpQuickAck(false);
         }
@@ -196,12 +210,14 @@ public final class NodeConnection extends Framed<NodeConnection.Outgoing> {
 
     @Override
     protected void received(ByteBuffer frame) {
+        long now = System.nanoTime();
         for (WireReader in = new WireReader(frame); in.hasMore();) {
             long id = in.number();
             Reply reply = Envelopes.readReply(in);
             if (id == Envelopes.RENEW_ID) {
                 listener.askedToRenew();
             } else {
+                pace.replied(id, now);
                 listener.replied(id, reply);
             }
         }
