@@ -12,6 +12,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.directory.DirectoryStart;
 import dev.hawser.engine.liveness.WayRound;
 import dev.hawser.node.archive.ArchiveWatch;
 import dev.hawser.node.archive.Seeding;
@@ -110,15 +111,14 @@ public final class Node implements NodeContext, AutoCloseable {
             Bundle bundle = config.bundle();
             Genesis genesis = bundle.genesis(config.cluster());
             KnownTrust trust = new KnownTrust(bundle.keys(), config.cluster());
-            Directory directory = Directory.start(genesis, build, trust.pinned().orElse(null),
-                    Files.exists(bundle.directoryBase()) ? Files.readAllBytes(bundle.directoryBase()) : null,
-                    alarms::log);
             KeyRing keys = new KeyRing(bundle.keys(), config.cluster(), config.node(), trust);
             parts = new Parts(config, threads, new EngineLoop(threads.engine(), this::died), keys, trust, alarms,
                     new RefusalCounts(), new Latencies.OfNode(), new LeaseClock(System::nanoTime, wallMillis),
                     this::died);
             buffers = new ConnectionBuffers(Pools.forMemory(config.memoryBytes()), parts.refusals());
-            wiring = new Wiring(parts, directory, openStore(parts));
+            Store store = openStore(parts);
+            Directory directory = startDirectory(parts, genesis, build, store);
+            wiring = new Wiring(parts, directory, store);
             onClose(wiring.archive);
             onClose(parts.loop()::stop);
             onClose(wiring.links);
@@ -141,6 +141,16 @@ public final class Node implements NodeContext, AutoCloseable {
             closeAll(alarms);
             throw e;
         }
+    }
+
+    private static Directory startDirectory(Parts node, Genesis genesis, Build build, Store store) throws IOException {
+        Path base = node.config().bundle().directoryBase();
+        Directory directory = DirectoryStart.of(genesis, build, node.trust().pinned().orElse(null),
+                Files.exists(base) ? Files.readAllBytes(base) : null, store, node.alarms()::log);
+        if (directory.version() == 0 && Files.exists(base)) {
+            PrivateFiles.delete(base);
+        }
+        return directory;
     }
 
     private Store openStore(Parts node) throws IOException {

@@ -31,7 +31,7 @@ final class BaseKeeper {
 
     void tick() {
         DirectoryBase base = newest;
-        // With an entry after it, so that a start knows which of its notes to begin at without reading them all.
+        // With an entry after it, by which a start sees that its store goes on from the base.
         if (base != null && !writing && loop.now() - restUntil >= 0 && loop.directory.hasReachedPin()
                 && isStoredByMost.test(base.position().index() + 1)) {
             newest = null;

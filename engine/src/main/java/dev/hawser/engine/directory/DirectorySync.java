@@ -54,26 +54,14 @@ public final class DirectorySync {
 
     /** The stored deltas after the base are verified again, like any others. What is missing after a bad one comes from peers. */
     public void replay() {
-        for (int note = firstNoteAfterBase(); note < loop.store.directoryRecordCount(); note++) {
+        int first = loop.directory.version() == 0 ? 0 : DirectoryStart.noteAfter(loop.directory, loop.store);
+        for (int note = Math.max(0, first); note < loop.store.directoryRecordCount(); note++) {
             Delta delta = stored.read(note);
             if (delta != null && loop.directory.apply(delta).advanced()) {
                 stored.found(note, delta);
                 bases.onDelta();
             }
         }
-    }
-
-    /** Those that follow it are in later notes, among any older ones that the backfill has fetched. */
-    private int firstNoteAfterBase() {
-        long base = loop.directory.version();
-        for (int note = loop.store.directoryRecordCount() - 1; base > 0 && note > 0; note--) {
-            Delta delta = stored.read(note);
-            if (delta != null && delta.entries().getFirst().index() <= base + 1
-                    && delta.entries().getLast().index() > base) {
-                return note;
-            }
-        }
-        return 0;
     }
 
     /** Whether every delta from the genesis on is stored here. From any thread. */

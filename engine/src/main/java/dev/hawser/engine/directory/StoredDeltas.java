@@ -1,7 +1,9 @@
 package dev.hawser.engine.directory;
 
+import dev.hawser.directory.Directory;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.message.Delta;
+import dev.hawser.storage.Store;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.NavigableMap;
@@ -50,7 +52,11 @@ final class StoredDeltas {
     /** Null if it is damaged. It may wait for the disk. */
     @Nullable
     Delta read(int note) {
-        byte[] bytes = loop.store.directoryRecord(note);
-        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(loop.cluster(), in));
+        return read(loop.directory, loop.store, note);
+    }
+
+    static @Nullable Delta read(Directory directory, Store store, int note) {
+        byte[] bytes = store.directoryRecord(note);
+        return bytes == null ? null : WireReader.whole(bytes, in -> Delta.read(directory.cluster(), in));
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.IssuedKey;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.directory.DirectoryStart;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.engine.loop.Platform;
 import dev.hawser.peer.message.EncodedMessage;
@@ -85,8 +86,11 @@ public final class Boot implements Platform {
                 LogStore.open(machine.disk.mount(), world.cluster(), node(), StoreSettings.TINY, threads));
         store = opened;
         world.tell(watcher -> watcher.opened(this, opened));
-        Directory directory = Directory.start(world.keys.genesis(), Build.CURRENT, machine.pin, machine.directoryBase,
-                this::log);
+        Directory directory = DirectoryStart.of(world.keys.genesis(), Build.CURRENT, machine.pin, machine.directoryBase,
+                opened, why -> {
+                    log(why);
+                    machine.directoryBase = null;
+                });
         startedFromBase = directory.version() > 0;
         if (startedFromBase) {
             world.reach(Landmark.DIRECTORY_FROM_BASE);

@@ -10,6 +10,7 @@ import dev.hawser.restore.EraChoice;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.disk.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
 /** A node starts from the directory's base, and gets the older deltas afterwards. Each play ends by checking those. */
@@ -48,6 +49,21 @@ class DirectoryFromBaseTest {
             s.a.kill();
             s.a.start();
             assertEquals(s.world.history.directory().position(), directory(s.a).position());
+        });
+    }
+
+    /** If every data folder were that old, the base would be of a history that no member has. */
+    @Test
+    void aDataFolderFromBeforeTheBaseIsReplayedInstead() {
+        Stage.play(THREE_OF_SIX, s -> {
+            s.run(SECOND);
+            long version = directory(s.a).version();
+            SimulatedDisk old = s.a.disk.copy();
+            grow(s, 32);
+            s.a.restore(old);
+            s.a.start();
+            assertEquals(version, directory(s.a).version());
+            s.recover();
         });
     }
 
