@@ -182,7 +182,8 @@ public final class Node implements NodeContext, AutoCloseable {
         onClose(new HttpServer(this));
         onClose(new ClientPortProbes(config.node(), engine(), threads().network().next(), () -> keys().dialPeer(),
                 config.failureTimeout()));
-        OldKeySessions old = new OldKeySessions(port, () -> keys().rank(), parts.clock(), threads().network().next());
+        OldKeySessions old = new OldKeySessions(port, () -> keys().rank(), () -> parts.trust().keyFloor(config.node()),
+                threads()::machineLoad, parts.clock(), threads().network().next());
         onClose(old);
         wiring.start(old);
         onClose(wiring.keyRotation.inquireWhenOutOfTouch());

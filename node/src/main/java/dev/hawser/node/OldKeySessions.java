@@ -1,28 +1,33 @@
 package dev.hawser.node;
 
 import dev.hawser.api.LeaseClock;
+import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.transport.ClientPort;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Ends the client connections that were opened under an earlier key of this node. Such a connection takes the passes for
  * that key, which its thief may have collected.
  *
  * <p>Clients drop theirs when they hear of the retirement, and would all shake hands again at once. So the node asks them to
- * move first, a few at a time, and only then has the key retired: journal/rotation-under-load.md.
+ * move first, as quickly as its core allows, and only then has the key retired: journal/rotation-under-load.md.
  */
 final class OldKeySessions implements AutoCloseable {
     /** An operator's connection is left alone for one period, so that the command which rotates can finish. */
     private static final int SWEEP_SECONDS = 11;
     private static final int IDLE_TICK_MILLIS = 250;
-    /** At twice this pace, the handshakes filled the slower cores of a busy cluster. */
-    private static final int MOVING_TICK_MILLIS = 55;
+    /** With {@link #AMPLE_ROOM}. On a core that has none, callers move once an idle tick. */
+    private static final int MOVING_TICK_MILLIS = 30;
+    private static final double AMPLE_ROOM = 0.3;
     private static final int MOST_MOVING_TICKS = 135;
 
     private final ClientPort port;
     private final LongSupplier rank;
+    private final LongSupplier floor;
+    private final Supplier<MachineLoad> machine;
     private final LeaseClock clock;
     private final EventLoop loop;
     private long rankAtSweep;
@@ -30,9 +35,13 @@ final class OldKeySessions implements AutoCloseable {
     private volatile long movedTo;
     private volatile boolean closed;
 
-    OldKeySessions(ClientPort port, LongSupplier rank, LeaseClock clock, EventLoop loop) {
+    /** {@code rank} is that of the key in use, and {@code floor} the lowest that is not retired. */
+    OldKeySessions(ClientPort port, LongSupplier rank, LongSupplier floor, Supplier<MachineLoad> machine,
+            LeaseClock clock, EventLoop loop) {
         this.port = port;
         this.rank = rank;
+        this.floor = floor;
+        this.machine = machine;
         this.clock = clock;
         this.loop = loop;
         sweptAt = clock.nanos();
@@ -54,14 +63,21 @@ final class OldKeySessions implements AutoCloseable {
         long seconds = TimeUnit.NANOSECONDS.toSeconds(clock.nanos() - sweptAt);
         if (seconds >= SWEEP_SECONDS) {
             sweptAt = clock.nanos();
-            port.closeBelow(seconds > SWEEP_SECONDS ? inUse : rankAtSweep);
+            long due = seconds > SWEEP_SECONDS ? inUse : rankAtSweep;
+            // While its key is in force, a caller may wait for its turn.
+            port.closeBelow(areMoving() ? Math.min(due, floor.getAsLong()) : due);
             rankAtSweep = inUse;
         }
         if (areMoving() && !port.moveSomeBelow(inUse, MOST_MOVING_TICKS)) {
             movedTo = inUse;
         }
-        var _ = loop.schedule(this::tick, areMoving() ? MOVING_TICK_MILLIS : IDLE_TICK_MILLIS,
+        var _ = loop.schedule(this::tick, areMoving() ? movingTickMillis(machine.get()) : IDLE_TICK_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private static int movingTickMillis(MachineLoad load) {
+        double strain = MachineLoad.strain(load.room(), AMPLE_ROOM);
+        return MOVING_TICK_MILLIS + (int) (strain * strain * (IDLE_TICK_MILLIS - MOVING_TICK_MILLIS));
     }
 
     @Override
