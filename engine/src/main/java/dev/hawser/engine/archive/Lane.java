@@ -2,6 +2,7 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.shard.Volume;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.loop.Budget;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.storage.DamagedException;
@@ -10,11 +11,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one job at a time on the archive's threads, in steps that each wait for their turn in the budget. One at a
+ * Runs one job at a time on the archive's threads, in slices that each wait for their turn in the budget. One at a
  * time bounds the heap, since a job holds a volume. On the loop.
  */
 final class Lane {
     private static final double LEAST_SHARE = 0.1;
+    private static final int SLICES_A_SPARE_CORE = 10;
 
     private final Loop loop;
     private final Consumer<RuntimeException> onFailure;
@@ -64,9 +66,22 @@ final class Lane {
         restedAt = now;
     }
 
+    /** A small node's loop takes a turn only every 10 ms or so, and one step a turn would archive too little to catch up. */
+    private <T> @Nullable T slice(Supplier<@Nullable T> step) {
+        long began = loop.platform.cpuNanos();
+        while (true) {
+            T result = step.get();
+            long used = loop.platform.cpuNanos() - began;
+            // A clock that stands still, as the simulator's does, could never end the slice.
+            if (result != null || used == 0 || used >= Budget.SLICE_NANOS * Math.max(1, SLICES_A_SPARE_CORE * share)) {
+                return result;
+            }
+        }
+    }
+
     private <T> Runnable attempt(Urgency urgency, Supplier<@Nullable T> step, Consumer<@Nullable T> then) {
         try {
-            T result = step.get();
+            T result = slice(step);
             return result == null ? () -> run(urgency, step, then) : () -> then.accept(result);
         } catch (StoreException | DamagedException failure) {
             return () -> {
