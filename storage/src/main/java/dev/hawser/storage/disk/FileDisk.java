@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 
 /** A real folder, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk {
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final int BLOCK_BYTES = 4096;
 
     private final Path folder;
@@ -32,6 +31,7 @@ public final class FileDisk implements Disk {
     private final boolean hasDirectIo;
     private final LongConsumer syncNanos;
     private final PartReader parts;
+    private final HugePages hugePages = new HugePages();
 
     private FileDisk(Path folder, FolderLock lock, LongConsumer syncNanos) throws IOException {
         this.syncNanos = syncNanos;
@@ -83,9 +83,8 @@ public final class FileDisk implements Disk {
 
     @Override
     public ByteBuffer allocate(int bytes) {
-        if (bytes >= HUGE_PAGE_BYTES) {
-            // A killed process keeps its sockets until its pages are freed, and so hides its end from its peers.
-            return Libc.allocateHuge(bytes).asByteBuffer();
+        if (bytes >= HugePages.PAGE_BYTES) {
+            return hugePages.allocate(bytes);
         }
         return ByteBuffer.allocateDirect(bytes + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, bytes);
     }
