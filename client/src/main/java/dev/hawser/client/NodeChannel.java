@@ -172,7 +172,9 @@ final class NodeChannel implements NodeConnection.Listener {
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
-            call.place = call.isAppend() ? appends.add() : 0;
+            if (call.request instanceof Request.Append append) {
+                appends.add(append.tenant());
+            }
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
             open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
         }
@@ -184,8 +186,8 @@ final class NodeChannel implements NodeConnection.Listener {
 
     private @Nullable PendingCall take(long id) {
         PendingCall call = unanswered.remove(id);
-        if (call != null && call.isAppend()) {
-            appends.remove();
+        if (call != null && call.request instanceof Request.Append append) {
+            appends.remove(append.tenant());
         }
         unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
         return call;

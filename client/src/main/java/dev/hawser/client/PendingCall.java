@@ -52,8 +52,8 @@ final class PendingCall {
     /** What goes on the wire. */
     Request outgoing;
     long sentAt;
-    /** For an append, its place among those of the channel that it was last sent on. */
-    long place;
+    /** Whether a node has put it off as part of a burst. */
+    boolean toldToWait;
     long wakeAt;
     boolean done;
     /** The channel whose answer the call is waiting for. */

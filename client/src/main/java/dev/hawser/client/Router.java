@@ -65,8 +65,8 @@ final class Router implements NodeChannel.Observer {
         }
         if (channel == null) {
             nowhereToGo(call);
-        } else if (call.isAppend() && call.attempts == 0 && call.setback == null
-                && !channel.appends.admits(ioThread.now())) {
+        } else if (call.request instanceof Request.Append append && call.attempts == 0 && call.setback == null
+                && !channel.appends.admits(append.tenant(), ioThread.now())) {
             // Only on arrival: one that has already been kept waiting is seen through.
             ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
                     channel + " is offered more appends than it can serve; slow down and retry"));
@@ -171,6 +171,9 @@ final class Router implements NodeChannel.Observer {
         }
         // A node that acknowledges appends has only queued this one, and copies sent elsewhere would add to the load.
         boolean queued = call.isAppend() && channel.appends.hasAcknowledgedSince(now - PATIENCE_NANOS);
+        if (queued && channel.appends.isShedding()) {
+            return;
+        }
         if (now - call.sentAt > (queued
                 ? QUEUED_PATIENCE_NANOS
                 : PATIENCE_NANOS + call.holdNanos() + TimeUnit.MILLISECONDS.toNanos(channel.slackMillis()))
@@ -277,8 +280,7 @@ final class Router implements NodeChannel.Observer {
         call.attemptEnded(channel, true);
         hedges.answered(call, ioThread.now());
         if (call.isAppend()) {
-            boolean once = call.attempts == 1;
-            channel.appends.acknowledged(once ? call.place : 0, once ? call.sentAt : call.startedAt, ioThread.now());
+            channel.appends.acknowledged(ioThread.now());
         }
         if (call.isAppend() && call.pinned == 0) {
             routingTable.acknowledgedBy(call.shard, channel.node());
@@ -310,7 +312,10 @@ final class Router implements NodeChannel.Observer {
         if (!call.attemptEnded(channel, unknown)) {
             return;
         }
-        if ((failure.isBurst() || (call.isAppend() && failure.isOfTheArchive())) && call.pinned == 0 && !call.probe) {
+        // One that has been told to wait is seen through, even if the node has since begun to shed.
+        call.toldToWait |= failure.isBurst();
+        if (((call.toldToWait && failure.code() == ErrorCode.OVERLOADED)
+                || (call.isAppend() && failure.isOfTheArchive())) && call.pinned == 0 && !call.probe) {
             // No other node would do better, and the shard's other appends must not wait behind this one.
             call.setback = failure;
             call.hint = channel.node();

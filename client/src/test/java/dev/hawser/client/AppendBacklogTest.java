@@ -4,16 +4,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A connection to a node that reads and acknowledges a fixed number of appends a millisecond, in order. */
 class AppendBacklogTest {
     private static final long MILLI = 1_000_000;
 
-    private record Sent(long place, long at) {}
+    private record Sent(String tenant, long at) {}
 
     private final AppendBacklog backlog = new AppendBacklog(0);
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private Supplier<String> tenants = () -> "t" + random.nextInt(5000);
+    private long longestWait;
     private long now;
     private long delay;
     private int served;
@@ -24,18 +29,24 @@ class AppendBacklogTest {
             now += MILLI;
             for (int n = 0; n < capacity && !sent.isEmpty() && now - sent.peek().at() >= delay; n++) {
                 Sent append = sent.remove();
-                backlog.remove();
-                backlog.acknowledged(append.place(), append.at(), now);
+                backlog.remove(append.tenant());
+                backlog.acknowledged(now);
+                longestWait = Math.max(longestWait, now - append.at());
                 served++;
             }
             for (int n = 0; n < offered; n++) {
-                if (backlog.admits(now)) {
-                    sent.add(new Sent(backlog.add(), now));
-                } else {
-                    refused++;
-                }
+                refused += offer(tenants.get()) ? 0 : 1;
             }
         }
+    }
+
+    private boolean offer(String tenant) {
+        boolean admitted = backlog.admits(tenant, now);
+        if (admitted) {
+            backlog.add(tenant);
+            sent.add(new Sent(tenant, now));
+        }
+        return admitted;
     }
 
     @Test
@@ -55,6 +66,7 @@ class AppendBacklogTest {
         run(10_000, 10, 5);
         assertTrue(served > 10_000 * 5 * 0.99, "served " + served);
         assertTrue(sent.size() <= 300 * 5, sent.size() + " wait");
+        assertTrue(longestWait < 3000 * MILLI, "waited " + longestWait);
         int before = refused;
         run(1500, 2, 5);
         assertEquals(2, sent.size());
@@ -64,14 +76,28 @@ class AppendBacklogTest {
 
     @Test
     void appendsThatTheNodeHoldsBackDoNotCloseTheConnectionToOthers() {
-        run(8000, 10, 5);
-        for (int held = 0; held < 5000; held++) {
-            backlog.add();
+        int held = 0;
+        for (int i = 0; i < 10_000; i++) {
+            for (int n = 0; n < 10 && backlog.admits("flooder", now); n++) {
+                backlog.add("flooder");
+                held++;
+            }
+            run(1, 4, 5);
         }
-        sent.add(new Sent(backlog.add(), now));
-        int before = served;
-        run(3000, 10, 5);
-        assertTrue(served - before > 3000 * 5 * 0.95, "served " + (served - before));
+        assertEquals(0, refused);
+        assertTrue(held <= 25_000, held + " were let in");
+    }
+
+    @Test
+    void aLightTenantIsServedWhileHeavyOnesAreRefused() {
+        tenants = () -> "t" + random.nextInt(20);
+        run(6000, 10, 5);
+        int before = refused;
+        for (int i = 0; i < 10; i++) {
+            assertTrue(offer("light"));
+            run(400, 10, 5);
+        }
+        assertTrue(refused - before > 4000 * 5 * 0.9);
     }
 
     @Test
@@ -83,14 +109,5 @@ class AppendBacklogTest {
         int before = refused;
         run(5000, 2, 5);
         assertEquals(before, refused);
-    }
-
-    @Test
-    void aBacklogThatOtherAppendsOvertakeIsLeftToTheNode() {
-        for (int i = 0; i < 100; i++) {
-            run(100, 10, 5);
-            backlog.acknowledged(0, now - 5 * MILLI, now);
-        }
-        assertEquals(0, refused);
     }
 }

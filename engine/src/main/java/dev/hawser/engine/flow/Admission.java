@@ -6,10 +6,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.pools.Payer;
 import dev.hawser.pools.Reservation;
 import dev.hawser.pools.Resource;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the node sheds: it refuses what would have to wait, until the excess ends.
  */
 public final class Admission {
-    /** While shedding, the wait that keeps the queue from running dry. */
-    private static final long SHORT_WAIT_NANOS = 40_000_000;
+    /** While shedding. It is longer than Java clients allow themselves, since a refusal here costs half an append. */
+    private static final long SHORT_WAIT_NANOS = 400_000_000;
     /** Half of a caller's usual deadline. */
     private static final long LONGEST_WAIT_NANOS = 5_000_000_000L;
 
@@ -30,13 +27,10 @@ public final class Admission {
     private final FairQueue queue;
     private final LongAdder overflowedBytes = new LongAdder();
     private final LongAdder shedBytes = new LongAdder();
-    /** The tenants that alone overload the node. Their neighbours' bursts are still absorbed. */
-    private volatile Set<Payer> flooders = Set.of();
-    private volatile boolean shedsAll;
     /** How many appends the node serves in a short wait. */
     private volatile long shortLine;
 
-    private final Overload overload = new Overload();
+    private final Overload<Payer> overload = new Overload<>();
     private long periodEnd;
 
     public Admission(FairQueue queue, long now) {
@@ -47,7 +41,7 @@ public final class Admission {
     /** From any thread. Returns the refusal, or adds the append to the reservation. */
     public Reply.@Nullable Failure admit(Payer tenant, FairQueue.Lane lane, Reservation reservation, long bytes,
             long now) {
-        if (sheds(tenant)
+        if (overload.sheds(tenant)
                 && (queue.tenantsInLine(lane) > shortLine || queue.waitedNanos(tenant, now) > SHORT_WAIT_NANOS)) {
             shedBytes.add(bytes);
             return OVERLOADED;
@@ -55,13 +49,9 @@ public final class Admission {
         return reservation.add(Resource.APPENDS, bytes) ? null : overflow(tenant, bytes);
     }
 
-    private boolean sheds(Payer tenant) {
-        return shedsAll || flooders.contains(tenant);
-    }
-
     /** An append that there is no room or time for. Until that is known to be overload, its client asks again. */
     private Reply.Failure overflow(Payer tenant, long bytes) {
-        boolean sheds = sheds(tenant);
+        boolean sheds = overload.sheds(tenant);
         (sheds ? shedBytes : overflowedBytes).add(bytes);
         return sheds ? OVERLOADED : BURST;
     }
@@ -74,28 +64,8 @@ public final class Admission {
             queue.refuseOlderThan(LONGEST_WAIT_NANOS, this::overflow);
             FairQueue.Served served = queue.takeServed();
             shortLine = served.appends() * SHORT_WAIT_NANOS / Overload.PERIOD_NANOS;
-            review(served.bytes(), queue.waitingBytes());
-        }
-    }
-
-    private void review(long served, long backlog) {
-        long shed = shedBytes.sumThenReset();
-        if (overload.begins(served, backlog, overflowedBytes.sumThenReset() > 0)) {
-            startShedding();
-        } else if (shedsAll && Overload.hasEnded(served, shed)) {
-            shedsAll = false;
-        } else if (shed == 0) {
-            flooders = Set.of();
-        }
-    }
-
-    /** If refusing the flooders has not been enough, the cause is wider. */
-    private void startShedding() {
-        Set<Payer> heaviest = queue.fewWithMostOfBacklog();
-        if (flooders.containsAll(heaviest)) {
-            shedsAll = true;
-        } else {
-            flooders = Stream.concat(flooders.stream(), heaviest.stream()).collect(Collectors.toUnmodifiableSet());
+            overload.review(served.bytes(), shedBytes.sumThenReset(), queue.waitingBytes(),
+                    overflowedBytes.sumThenReset() > 0, queue::waitingBytesByTenant);
         }
     }
 }

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -302,13 +301,8 @@ public final class FairQueue {
         }
     }
 
-    /** The tenants that each hold an eighth of the backlog, if together they hold three quarters. */
-    Set<Payer> fewWithMostOfBacklog() {
-        List<Account> few = accounts.values().stream().filter(each -> each.waitingBytes > waitingBytes / SHARES)
-                .toList();
-        return few.stream().mapToLong(each -> each.waitingBytes).sum() > waitingBytes * 3 / 4
-                ? few.stream().map(each -> each.tenant).collect(Collectors.toSet())
-                : Set.of();
+    Map<Payer, Long> waitingBytesByTenant() {
+        return accounts.values().stream().collect(Collectors.toMap(each -> each.tenant, each -> each.waitingBytes));
     }
 
     /** Forgets the windows of tenants that are idle, and now and then of all. */
