@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The appends that wait on one connection. Only the client sees them all, since a node that is short of time leaves some in
+ * The appends that wait for one node. Only the client sees them all, since a node that is short of time leaves some in
  * its sockets. So the client is the first to find overload, and its refusals are immediate and cost the node nothing. It
  * refuses until the backlog has been served, so that no append which was let in has to be refused late.
  */
@@ -18,8 +18,8 @@ final class AppendBacklog {
     private static final int LEAST_LIMIT = 8;
 
     private final Overload<String> overload = new Overload<>();
-    private final Map<String, Integer> unansweredByTenant = new HashMap<>();
-    private int unanswered;
+    private final Map<String, Integer> waitingByTenant = new HashMap<>();
+    private int waiting;
     private long limit;
     private boolean everAcknowledged;
     private long acknowledgedAt;
@@ -38,7 +38,7 @@ final class AppendBacklog {
             review(now);
         }
         boolean admits = !overload.sheds(tenant)
-                || unanswered < (unansweredByTenant.containsKey(tenant) ? limit : limit * 3 / 2);
+                || waiting < (waitingByTenant.containsKey(tenant) ? limit : limit * 3 / 2);
         refused += admits ? 0 : 1;
         return admits;
     }
@@ -50,11 +50,11 @@ final class AppendBacklog {
     private void review(long now) {
         long shortLine = acknowledged * SHORT_WAIT_NANOS / (now - periodStart);
         // If even a few are slow, the cause is the way there, and refusing more would never end.
-        if (shortLine < LEAST_LIMIT && unanswered <= limit * 3 / 2 && limit == LEAST_LIMIT) {
+        if (shortLine < LEAST_LIMIT && waiting <= limit * 3 / 2 && limit == LEAST_LIMIT) {
             overload.stopShedding();
         }
-        overload.review(acknowledged, refused, unanswered > HARMLESS_BACKLOG ? unanswered : 0, overflowed,
-                () -> unansweredByTenant);
+        overload.review(acknowledged, refused, waiting > HARMLESS_BACKLOG ? waiting : 0, overflowed,
+                () -> waitingByTenant);
         limit = Math.max(LEAST_LIMIT, shortLine);
         periodStart = now;
         acknowledged = 0;
@@ -63,19 +63,13 @@ final class AppendBacklog {
     }
 
     void add(String tenant) {
-        unanswered++;
-        unansweredByTenant.merge(tenant, 1, Integer::sum);
+        waiting++;
+        waitingByTenant.merge(tenant, 1, Integer::sum);
     }
 
     void remove(String tenant) {
-        unanswered--;
-        unansweredByTenant.computeIfPresent(tenant, (same, count) -> count == 1 ? null : count - 1);
-    }
-
-    void clear() {
-        unanswered = 0;
-        unansweredByTenant.clear();
-        overload.stopShedding();
+        waiting--;
+        waitingByTenant.computeIfPresent(tenant, (same, count) -> count == 1 ? null : count - 1);
     }
 
     /** An append had to be kept back, because the connection takes no more. */

@@ -169,12 +169,10 @@ final class NodeChannel implements NodeConnection.Listener {
         call.active = this;
         call.lastNode = node;
         call.sentAt = io.nanos();
+        call.waitIn(appends, call.sentAt);
         if (!call.resume(this)) {
             call.attempts++;
             unanswered.put(call.id, call);
-            if (call.request instanceof Request.Append append) {
-                appends.add(append.tenant());
-            }
             unansweredReads += call.request instanceof Request.Read ? 1 : 0;
             open.send(call.id, call.outgoing, passes.toShow(call.request.key(), open.node()));
         }
@@ -186,9 +184,6 @@ final class NodeChannel implements NodeConnection.Listener {
 
     private @Nullable PendingCall take(long id) {
         PendingCall call = unanswered.remove(id);
-        if (call != null && call.request instanceof Request.Append append) {
-            appends.remove(append.tenant());
-        }
         unansweredReads -= call != null && call.request instanceof Request.Read ? 1 : 0;
         return call;
     }
@@ -299,7 +294,6 @@ final class NodeChannel implements NodeConnection.Listener {
         }
         List<PendingCall> calls = List.copyOf(unanswered.values());
         unansweredReads = 0;
-        appends.clear();
         unanswered = new LongObjectHashMap<>();
         calls.forEach(call -> observer.lost(this, call));
         rerouteAwaiting();

@@ -52,8 +52,6 @@ final class PendingCall {
     /** What goes on the wire. */
     Request outgoing;
     long sentAt;
-    /** Whether a node has put it off as part of a burst. */
-    boolean toldToWait;
     long wakeAt;
     boolean done;
     /** The channel whose answer the call is waiting for. */
@@ -72,6 +70,9 @@ final class PendingCall {
     /** Channels that were too slow to wait for, but may still answer. */
     private List<NodeChannel> abandoned = List.of();
     private boolean mayHaveRun;
+    /** For an append, that of the node which it last went to, also while it waits to be sent again. */
+    private @Nullable AppendBacklog backlog;
+    private long firstOfferedAt;
 
     PendingCall(Request request, int pinned, int bytes, boolean needsLease, long now, long timeoutNanos,
             Consumer<Reply> onReply) {
@@ -113,6 +114,28 @@ final class PendingCall {
                 || (request instanceof Request.Call && reply instanceof Reply.Result);
     }
 
+    /** Moves an append to a node's backlog. Other calls are in none. */
+    void waitIn(AppendBacklog next, long now) {
+        if (request instanceof Request.Append append) {
+            firstOfferedAt = backlog == null ? now : firstOfferedAt;
+            leaveBacklog();
+            next.add(append.tenant());
+            backlog = next;
+        }
+    }
+
+    private void leaveBacklog() {
+        if (backlog != null && request instanceof Request.Append append) {
+            backlog.remove(append.tenant());
+            backlog = null;
+        }
+    }
+
+    /** Whether it is an append that first went to a node this long ago. */
+    boolean hasWaited(long nanos, long now) {
+        return backlog != null && now - firstOfferedAt > nanos;
+    }
+
     void abandonActive() {
         if (active != null) {
             if (abandoned.isEmpty()) {
@@ -146,6 +169,7 @@ final class PendingCall {
     /** Stops listening for answers, and returns the reply that the caller may be given for this last one. */
     Reply conclude(Reply reply) {
         done = true;
+        leaveBacklog();
         abandonActive();
         for (int i = 0; i < abandoned.size(); i++) {
             abandoned.get(i).forget(this);

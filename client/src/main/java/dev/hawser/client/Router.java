@@ -20,6 +20,7 @@ final class Router implements NodeChannel.Observer {
     /** After this long without an answer from a node that still answers pings, another is asked as well. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
     private static final long QUEUED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long SEEN_THROUGH_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Long enough to have fetched routes that name a node which has just been added. */
     private static final long UNKNOWN_NODE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HINTS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -71,6 +72,7 @@ final class Router implements NodeChannel.Observer {
             ioThread.finish(call, Reply.Failure.of(ErrorCode.OVERLOADED,
                     channel + " is offered more appends than it can serve; slow down and retry"));
         } else if (channel.congested()) {
+            call.waitIn(channel.appends, ioThread.now());
             channel.appends.overflowed();
             call.setback = channel.setback();
             retries.pause(call);
@@ -312,9 +314,9 @@ final class Router implements NodeChannel.Observer {
         if (!call.attemptEnded(channel, unknown)) {
             return;
         }
-        // One that has been told to wait is seen through, even if the node has since begun to shed.
-        call.toldToWait |= failure.isBurst();
-        if (((call.toldToWait && failure.code() == ErrorCode.OVERLOADED)
+        // A refusal is for new arrivals. An append that has already been kept waiting is seen through.
+        boolean late = failure.code() == ErrorCode.OVERLOADED && call.hasWaited(SEEN_THROUGH_NANOS, ioThread.now());
+        if ((late || failure.isBurst()
                 || (call.isAppend() && failure.isOfTheArchive())) && call.pinned == 0 && !call.probe) {
             // No other node would do better, and the shard's other appends must not wait behind this one.
             call.setback = failure;

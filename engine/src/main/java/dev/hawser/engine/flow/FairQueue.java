@@ -285,6 +285,11 @@ public final class FairQueue {
         return tenantsInLine + lane.blockedCount;
     }
 
+    /** Whether more waits than may be proposed at once. */
+    public boolean isDeep() {
+        return waitingBytes > windowBytes;
+    }
+
     long waitingBytes() {
         return waitingBytes;
     }

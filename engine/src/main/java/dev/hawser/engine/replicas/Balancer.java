@@ -100,7 +100,8 @@ public final class Balancer {
         List<HostedShard> led = shards.led().stream().mapToObj(bit -> shards.get(Shards.ofOrdinal(bit)))
                 .filter(Objects::nonNull).sorted(Comparator.comparingDouble(shard -> -rooms.rate(shard.id))).toList();
         rooms.newPlan();
-        boolean balancing = loop.now() - balanceAt >= 0 || view.isOverrun();
+        // A deep queue would all have to be sent again, and its cause would go with the shards.
+        boolean balancing = (loop.now() - balanceAt >= 0 || view.isOverrun()) && !shards.fairQueue.isDeep();
         if (balancing) {
             // Nodes that went by the same news at the same moment would all give to one peer.
             balanceAt = loop.now() + loop.timeouts.news() + loop.platform.random().nextLong(loop.timeouts.failure());
@@ -163,7 +164,8 @@ public final class Balancer {
     private boolean canCarry(int home, int shard) {
         double cost = rooms.cost(shard);
         double theirs = rooms.of(home);
-        return Double.isNaN(theirs) || theirs - cost >= Math.min(AMPLE_ROOM, rooms.of(loop.self()) + cost - SLACK);
+        return Double.isNaN(theirs)
+                || (theirs >= 0 && theirs - cost >= Math.min(AMPLE_ROOM, rooms.of(loop.self()) + cost - SLACK));
     }
 
     private @Nullable Transfer relief(HostedShard shard, HandOver handOver, List<Integer> members) {
@@ -178,7 +180,8 @@ public final class Balancer {
         if (!rooms.isWorthMoving(shard.id) && !view.isOverrun()) {
             return null;
         }
-        double needed = Math.max(usual, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2);
+        // Among nodes that are all full, room differs only by what is stolen.
+        double needed = Math.max(usual, Math.max(0, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2));
         return members.stream()
                 .filter(node -> takesLoad(node) && rooms.of(node) >= needed && handOver.isOpenTo(node, false))
                 .max(Comparator.comparingDouble(rooms::of)).map(node -> new Transfer(shard, node, Motive.RELIEF))
