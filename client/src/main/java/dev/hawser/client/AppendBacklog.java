@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * refuses until the backlog has been served, so that no append which was let in has to be refused late.
  */
 final class AppendBacklog {
-    /** While shedding, as many may wait as the node acknowledges in this time. A node's own limit is longer. */
+    /** While shedding, as many may wait as the node acknowledges in this time. */
     private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** So few are no load on any node, however long they take. */
     private static final int HARMLESS_BACKLOG = 64;

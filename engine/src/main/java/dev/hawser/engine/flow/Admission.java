@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the node sheds: it refuses what would have to wait, until the excess ends.
  */
 public final class Admission {
-    /** While shedding. It is longer than Java clients allow themselves, since a refusal here costs half an append. */
-    private static final long SHORT_WAIT_NANOS = 400_000_000;
+    /** While shedding, the wait that keeps the queue from running dry. */
+    private static final long SHORT_WAIT_NANOS = 40_000_000;
     /** Half of a caller's usual deadline. */
     private static final long LONGEST_WAIT_NANOS = 5_000_000_000L;
 
