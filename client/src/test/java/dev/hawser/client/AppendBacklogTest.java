@@ -67,8 +67,10 @@ class AppendBacklogTest {
         assertTrue(served > 10_000 * 5 * 0.99, "served " + served);
         assertTrue(sent.size() <= 300 * 5, sent.size() + " wait");
         assertTrue(longestWait < 3000 * MILLI, "waited " + longestWait);
+        // Until the line is back to 200 ms, it is open only to tenants that have nothing in it.
+        run(200, 2, 5);
         int before = refused;
-        run(1500, 2, 5);
+        run(1300, 2, 5);
         assertEquals(2, sent.size());
         run(1, 5000, 5);
         assertEquals(before, refused);

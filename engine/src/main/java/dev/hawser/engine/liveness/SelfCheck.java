@@ -25,6 +25,7 @@ public final class SelfCheck {
     public static final double BUSY_MARGIN = 0.12;
     /** A reading of a fifth of a second is no finer than this. */
     private static final double NO_IDLE = 0.06;
+    private static final double THROTTLED = 0.08;
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
     private static final int DISK_DISCOUNT = 10;
@@ -47,7 +48,7 @@ public final class SelfCheck {
     private long syncDelay;
     private long diskStill;
     private double room;
-    private long lastLate;
+    private long lastWait;
     private boolean overrun;
     private NodeHealth previous = NodeHealth.STARTING;
 
@@ -79,7 +80,7 @@ public final class SelfCheck {
         measure(vitals, paused, usualRoundTrip, peers);
         // A pause is noticed only after its first 10 to 30 ms. Shorter ones come in runs on a machine that is well.
         long habitual = 2 * pauses.add(paused, now);
-        long pause = habitual < timeouts.harmlessPause() ? 0 : habitual;
+        long pause = judgeCores(vitals, habitual < timeouts.harmlessPause() ? 0 : habitual);
         long delay = Math.max(pause, Math.max(roundTrip, syncDelay));
         long lateness = latenesses.add(vitals.late());
         if (vitals.isQueueing(timeouts) || delay > timeouts.failure()) {
@@ -111,12 +112,6 @@ public final class SelfCheck {
         // The cores are idle while the process is paused, which says nothing of its room.
         room += (load.idle() - load.stolen() - room)
                 * Math.min(1, (Math.max(0, elapsed - paused) + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
-        // One late tick is a collection, and full cores may only be compiling. With both, and twice, a queue is growing.
-        overrun = load.idle() < NO_IDLE && Math.min(lastLate, vitals.late()) > timeouts.harmlessPause();
-        lastLate = vitals.late();
-        if (overrun) {
-            room = Math.min(room, -load.stolen());
-        }
         // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
         boolean shared = vitals.diskStill() < timeouts.sharedStall()
                 && 2 * peers.stream().filter(Condition::diskWaiting).count() >= Math.max(1, peers.size());
@@ -126,6 +121,22 @@ public final class SelfCheck {
             roundTrip = usualRoundTrip.getAsLong();
             syncDelay = syncs.add(vitals.syncWait()) / DISK_DISCOUNT;
         }
+    }
+
+    /** Finds whether the node is overrun. Takes its habitual pause, and returns it unless that is part of being so. */
+    private long judgeCores(Vitals vitals, long pause) {
+        MachineLoad load = loop.platform.machineLoad();
+        boolean full = load.idle() < NO_IDLE;
+        // A host throttles a machine that uses its whole share. Such pauses end with the load, so room is the remedy.
+        boolean throttled = full && pause > 0 && load.stolen() >= THROTTLED;
+        // One long wait is a collection, and full cores may only be compiling. With both, and twice, a queue is growing.
+        long wait = Math.max(vitals.late(), vitals.frameWait());
+        overrun = throttled || (full && Math.min(lastWait, wait) > timeouts.harmlessPause());
+        lastWait = wait;
+        if (overrun) {
+            room = Math.min(room, -load.stolen());
+        }
+        return throttled ? 0 : pause;
     }
 
     boolean isOverrun() {

@@ -27,6 +27,8 @@ public final class Balancer {
     private static final double AMPLE_ROOM = SelfCheck.TIGHT_ROOM + 0.1;
     /** A shard returns to a home that will have this much less room than its stand-in, so that equals agree. */
     private static final double SLACK = 0.02;
+    /** An heir that is left with less would soon be overrun itself. */
+    private static final double LEAST_ROOM = 0.05;
     private static final long GAP_NANOS = 3_000_000;
     /** Handing everything over at once ends no sooner, and has a higher peak: journal/few-leaders.md. */
     private static final long URGENT_GAP_NANOS = GAP_NANOS / 8;
@@ -137,7 +139,14 @@ public final class Balancer {
                 && handOver.isOpenTo(home, false)) {
             return new Transfer(shard, home, Motive.HOMEWARD);
         }
-        return own == NodeHealth.BUSY && !order.isLimited(members) ? relief(shard, handOver, members) : null;
+        if (order.isLimited(members)) {
+            return null;
+        }
+        if (view.isOverrun()) {
+            // Light shards go too, since their own appends would wait. It is no help that most peers are as full.
+            return toRoomiest(shard, handOver, members, LEAST_ROOM + rooms.cost(shard.id));
+        }
+        return own == NodeHealth.BUSY ? relief(shard, handOver, members) : null;
     }
 
     /** The first heir, unless the shard would leave it busy and one that is as fit has clearly more room. */
@@ -173,15 +182,15 @@ public final class Balancer {
         double usual = SelfCheck.usualRoom(
                 members.stream().filter(node -> node != loop.self() && view.healthy(node)).mapToDouble(rooms::of));
         // The verdict outlasts its cause, so it is no reason by itself.
-        if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN)) {
-            return null;
-        }
-        // A light shard is no relief, but on a node that is overrun its own appends would wait.
-        if (!rooms.isWorthMoving(shard.id) && !view.isOverrun()) {
+        if (mine >= Math.min(SelfCheck.TIGHT_ROOM, usual - SelfCheck.BUSY_MARGIN) || !rooms.isWorthMoving(shard.id)) {
             return null;
         }
         // Among nodes that are all full, room differs only by what is stolen.
-        double needed = Math.max(usual, Math.max(0, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2));
+        return toRoomiest(shard, handOver, members,
+                Math.max(usual, Math.max(0, mine + 2 * rooms.cost(shard.id) + SelfCheck.BUSY_MARGIN / 2)));
+    }
+
+    private @Nullable Transfer toRoomiest(HostedShard shard, HandOver handOver, List<Integer> members, double needed) {
         return members.stream()
                 .filter(node -> takesLoad(node) && rooms.of(node) >= needed && handOver.isOpenTo(node, false))
                 .max(Comparator.comparingDouble(rooms::of)).map(node -> new Transfer(shard, node, Motive.RELIEF))

@@ -128,6 +128,32 @@ class BalanceTest {
     }
 
     @Test
+    void aThrottledNodeGivesOnlyWhatItsPeersHaveRoomFor() {
+        play(boxes -> {
+            Stage s = boxes.s;
+            s.nodes.forEach(node -> node.reportLoad(() -> new MachineLoad(CORES, 0, 0.2)));
+            boxes.load(20);
+            long before = boxes.led(s.a);
+            throttle(s, s.a);
+            assertEquals(before, boxes.led(s.a));
+
+            s.e.reportLoad(() -> new MachineLoad(CORES, 0.9, 0));
+            s.run(4 * SECOND);
+            throttle(s, s.a);
+            assertEquals(0, boxes.led(s.a));
+        });
+    }
+
+    private static void throttle(Stage s, Machine node) {
+        for (int i = 0; i < 15; i++) {
+            node.boot().pause(true);
+            s.run(50 * MILLI);
+            node.boot().pause(false);
+            s.run(40 * MILLI);
+        }
+    }
+
+    @Test
     void aNodeThatOnlyFollowsGivesNothingToABusyOneWhileOthersHaveRoom() {
         play(boxes -> {
             Stage s = boxes.s;
