@@ -10,7 +10,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [One round for every client](one-round.md)
 - [One verdict on a node, and leadership that follows it](node-health.md)
 - [Admin commands take two nodes' word](two-witnesses.md)
-- [One budget for background work](budget.md), and [copying history in runs](copying-in-runs.md)
+- [One budget for background work](budget.md), [copying history in runs](copying-in-runs.md), and [pacing copies to a deadline](pacing-to-a-deadline.md)
 - [Moves and a rotation on a machine with no idle time](a-crowded-machine.md)
 - [Blocks: one seal and one ack for many shards' entries](blocks.md)
 - [Format 2: metadata, and a salt for each event](format-2.md)

@@ -13,6 +13,9 @@ public interface Backlog {
 
     Urgency urgency();
 
+    /** Whether the member counts in no quorum yet. */
+    boolean isLearner();
+
     /** The first entry to send. */
     long from();
 

@@ -1,5 +1,6 @@
 package dev.hawser.consensus;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,14 @@ public final class HandOver {
         long still = host.now() - triedAt;
         return mustGo
                 ? still >= host.timing().failure()
-                : still >= host.timing().patience() && progress.isStreaming() && !ConfChangeSchedule.isMoving(replica);
+                : still >= host.timing().patience() && progress.isStreaming()
+                        && (!ConfChangeSchedule.isMoving(replica) || waitsForACopy());
+    }
+
+    /** The next step of such a move is far off, and the next leader goes on with the copy from where it is. */
+    private boolean waitsForACopy() {
+        return Arrays.stream(replica.members().others).mapToObj(leader::progress)
+                .anyMatch(progress -> progress != null && progress.isLearner() && !progress.isNear());
     }
 
     /** With {@code insist}, the leader resigns even if what is in flight does not commit soon. */

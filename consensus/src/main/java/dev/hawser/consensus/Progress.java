@@ -180,6 +180,11 @@ final class Progress implements Backlog {
                 : Urgency.MOVE;
     }
 
+    @Override
+    public boolean isLearner() {
+        return !log.configuration().isVoter(node);
+    }
+
     /** Whether the members that are ahead of this one make no majority. */
     private boolean isNeededToCommit() {
         Peers peers = host.peers();

@@ -162,7 +162,7 @@ public final class Engine {
         if (loop.now() - secondAt >= 0) {
             secondAt = loop.now() + SECOND_NANOS;
             loop.store.tick();
-            catchUp.eachSecond();
+            catchUp.eachSecond(failureDetector.room(loop.self()));
             shards.fairQueue.eachSecond();
             shards.repairs.eachSecond();
             directoryWriter.eachSecond();

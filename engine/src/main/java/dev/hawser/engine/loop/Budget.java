@@ -124,6 +124,11 @@ public final class Budget {
         return foregroundRate < QUIET_RATE;
     }
 
+    /** How many this node may count on. */
+    public double cores() {
+        return cores;
+    }
+
     /** The cores' worth of time that background work may have beyond its least shares. */
     public double spareCores() {
         return isUnlimited() ? cores : spare.share;

@@ -27,7 +27,7 @@ import java.util.function.Predicate;
  */
 public final class CatchUp {
     private static final int SHARDS_PER_SLICE = 16;
-    private static final int BUSY_WINDOW = 4;
+    private static final int BUSY_WINDOW = 3;
     /** With no callers to delay, a longer queue keeps the receiver's threads fed. */
     private static final int QUIET_WINDOW = 8;
     private static final int QUIET_READS = 4;
@@ -89,6 +89,7 @@ public final class CatchUp {
     private final Loop loop;
     private final Flusher flusher;
     private final CopyMeter meter;
+    private final CopyPace pace;
     final CatchUpReader reader;
     private final Map<Route, Lane> lanes = new TreeMap<>(
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
@@ -102,10 +103,12 @@ public final class CatchUp {
         this.meter = meter;
         this.loop = loop;
         this.flusher = flusher;
+        pace = new CopyPace(loop);
         reader = new CatchUpReader(loop, repairs);
     }
 
     void add(Backlog backlog) {
+        pace.begin(backlog);
         enqueue(backlog, 0, backlog.last());
     }
 
@@ -134,7 +137,8 @@ public final class CatchUp {
         return next;
     }
 
-    public void eachSecond() {
+    public void eachSecond(double room) {
+        pace.eachSecond(room);
         List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
         reader.runs.eachSecond();
         releaseAhead(_ -> true);
@@ -155,13 +159,14 @@ public final class CatchUp {
                 send(take(lane.queue.getFirst()).backlog, 0, Slice.NONE);
             }
             request(lane);
-            waitingForRoom |= !lane.queue.isEmpty() && !lane.awaitsBudget && lane.inFlight() == 0;
+            waitingForRoom |= !lane.queue.isEmpty() && !lane.awaitsBudget && lane.inFlight() == 0 && isDue(lane);
         }
         return waitingForRoom;
     }
 
     private void request(Lane lane) {
-        if (!lane.awaitsBudget && !lane.queue.isEmpty() && hasCredit(lane) && loop.platform.hasRoom(lane.node)) {
+        if (!lane.awaitsBudget && !lane.queue.isEmpty() && hasCredit(lane) && isDue(lane)
+                && loop.platform.hasRoom(lane.node)) {
             lane.awaitsBudget = true;
             loop.budget.await(lane.urgency, () -> {
                 lane.awaitsBudget = false;
@@ -170,6 +175,10 @@ public final class CatchUp {
                 return guess;
             });
         }
+    }
+
+    private boolean isDue(Lane lane) {
+        return pace.allows(lane.queue.getFirst().backlog, lane.urgency);
     }
 
     /** After a long silence one more slice may go, in case all the others were lost. */
@@ -230,7 +239,9 @@ public final class CatchUp {
             long sent = slices.stream().mapToLong(Slice::bytes).sum();
             long cost = nanos + Credits.unseenNanos(sent);
             loop.budget.charge(lane.urgency, cost * gain / 100);
-            meter.sent(slices.stream().mapToLong(Slice::entries).sum() * gain / 100, sent, cost);
+            long gained = slices.stream().mapToLong(Slice::entries).sum() * gain / 100;
+            meter.sent(gained, sent, cost);
+            pace.spent(reads.getFirst().waiting.backlog, lane.urgency, cost * gain / 100, gained);
             for (int i = 0; i < slices.size(); i++) {
                 deliver(reads.get(i), slices.get(i), lane);
             }
@@ -252,11 +263,11 @@ public final class CatchUp {
         return entries == 0 ? 100 : (int) (100 * gained / entries);
     }
 
-    /** A link has room for about a quarter of a queue, and a busy node's window takes half of that. */
+    /** A link has room for about a quarter of a queue, and a busy node's window takes three quarters of that. */
     private int sliceBytes(Lane lane) {
         return loop.budget.isUnlimited()
                 ? lane.sliceBytes
-                : (int) Math.min(lane.sliceBytes, loop.settings.queueBytes() / (8 * BUSY_WINDOW));
+                : (int) Math.min(lane.sliceBytes, loop.settings.queueBytes() / 16);
     }
 
     /** Off the loop: a slice for each of the first few reads, until they add up to {@code bytes}. */

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies take what the machines at both ends can spare, and appends never wait for one that they do not need. */
 class BudgetTest {
@@ -80,13 +79,50 @@ class BudgetTest {
         return share;
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void aMoveEndsOnASmallShareOfASenderOrReceiverThatHasNoIdleTime(int busy) {
+    @Test
+    void aMoveEndsOnASmallShareOfAReceiverThatHasNoIdleTime() {
         play((s, traffic) -> {
-            leaveIdle(s, 0, s.nodes.get(busy));
-            double share = shareOfACopy(s, s.nodes.get(busy));
+            leaveIdle(s, 0, s.nodes.get(5));
+            double share = shareOfACopy(s, s.nodes.get(5));
             assertTrue(share > 0.06 && share < 0.14, "it took " + share);
+        });
+    }
+
+    /** A longer history needs more than the least share to end in 40 s. */
+    @ParameterizedTest
+    @CsvSource({"2, 0.02, 0.04, 20", "24, 0.04, 0.07, 42"})
+    void aSenderWithNoIdleTimeGivesAMoveWhatItNeedsToEndInGoodTime(int megabytes, double least, double most,
+            int seconds) {
+        play(megabytes << 20, (s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(machine.equals(f) ? 1 : CORES, 0, 0)));
+            s.run(20 * SECOND);
+            long end = s.last(s.a).index();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.within(100 * SECOND, "the copy begins", () -> hasCopied(s, f, 5));
+            long began = s.world.scheduler.now();
+            long before = spent(s.a);
+            s.within(seconds * SECOND, "F has the history", () -> hasCopied(s, f, end));
+            double share = (spent(s.a) - before) / CORES / (s.world.scheduler.now() - began);
+            assertTrue(share > least && share < most, "it took " + share);
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(1, 0.5, 0)));
+            s.untilMoved(s.a, s.b, s.c, s.d, f);
+        });
+    }
+
+    @Test
+    void aBusyLeaderPassesAShardOnWithItsCopy() {
+        play((s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            long end = s.last(s.a).index();
+            s.operator.move(0, Stage.ids(s.a, s.b, s.c, s.d, f));
+            s.until("the copy is under way", () -> hasCopied(s, f, 10));
+            Stage.Dam copy = s.dam(Message.Append.class, f);
+            s.a.reportLoad(() -> new MachineLoad(1, 0, 0));
+            s.until("another member leads", () -> s.anyLeads(s.b, s.c, s.d, s.e));
+            assertTrue(!hasCopied(s, f, end), "it waited for the copy");
+            copy.remove();
+            s.untilMoved(s.a, s.b, s.c, s.d, f);
         });
     }
 
@@ -125,7 +161,8 @@ class BudgetTest {
     @Test
     void aMoveTakesPartOfTheTimeThatIsIdle() {
         play((s, traffic) -> {
-            leaveIdle(s, 0.3, s.a);
+            leaveIdle(s, 0.8, s.a);
+            s.run(20 * SECOND);
             double share = shareOfACopy(s, s.a);
             assertTrue(share > 0.12 && share < 0.2, "it took " + share);
         });

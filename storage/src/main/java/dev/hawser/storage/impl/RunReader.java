@@ -1,6 +1,7 @@
 package dev.hawser.storage.impl;
 
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.log.BlockSeal;
 import dev.hawser.protocol.log.Run;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.catalog.BatchCodec;
@@ -11,6 +12,7 @@ import dev.hawser.storage.index.BatchSummary;
 import dev.hawser.storage.index.Location;
 import dev.hawser.storage.log.LogReader;
 import dev.hawser.storage.log.LogRecord;
+import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * It gives up at the first doubt, since a read of single runs will name the damage. Safe from any thread.
  */
 final class RunReader {
+    /** The record of a larger block's seal is read through the cache. */
+    private static final int USUAL_SEAL_BYTES = 8 << 10;
+
     private final Catalog catalog;
     private final StoreReader reader;
     private final LogReader log;
@@ -77,15 +82,14 @@ final class RunReader {
     private @Nullable Run gather(int shard, List<Location> wanted) {
         List<Disk.Part> parts = recordsOf(wanted);
         byte[] fetched = StoreReader.bufferFor(parts.getLast().at() + parts.getLast().length());
-        log.fetch(parts, fetched);
         Run.Builder run = new Run.Builder(wanted.stream().mapToInt(Location::length).sum());
-        Iterator<Disk.Part> records = parts.iterator();
+        Iterator<@Nullable LogRecord> records = log.records(parts, fetched).iterator();
         LogRecord record = null;
         LogRecord lastRecord = null;
         int lastLength = 0;
         for (Location location : wanted) {
             if (record == null || record.address() != location.address()) {
-                record = log.record(records.next(), fetched);
+                record = records.next();
             }
             if (record == null || !record.kind().holdsEntries() || record.shard() != shard) {
                 return null;
@@ -118,8 +122,21 @@ final class RunReader {
 
     private @Nullable Run seal(Run.Builder run, Location last, int length, LogRecord record) {
         Seal seal = BatchCodec.lastIndex(record) == last.position().index()
-                ? reader.batches.sealOf(record, last.offset() + length)
+                ? sealOf(record, last.offset() + length)
                 : null;
         return seal == null ? null : run.build(catalog.cluster, last.position(), seal);
+    }
+
+    /** The seal on a record's last entry, which ends at this offset. Null if its block's seal is damaged. */
+    private @Nullable Seal sealOf(LogRecord record, int entriesEnd) {
+        if (record.kind() != LogRecord.Kind.ENTRY) {
+            return BatchCodec.readSeal(record, entriesEnd);
+        }
+        long address = BatchCodec.sealAddress(record);
+        int bytes = Math.clamp(record.address() - address, LogRecord.HEADER_BYTES, USUAL_SEAL_BYTES);
+        LogRecord stored = log.records(List.of(new Disk.Part(address, bytes, 0)), new byte[bytes]).getFirst();
+        return stored == null || stored.kind() != LogRecord.Kind.BLOCK_SEAL
+                ? null
+                : BlockSeal.read(new WireReader(stored.body())).on(BatchCodec.leaf(record));
     }
 }

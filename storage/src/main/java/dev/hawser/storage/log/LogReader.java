@@ -2,8 +2,11 @@ package dev.hawser.storage.log;
 
 import dev.hawser.storage.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,21 +44,41 @@ public final class LogReader {
     }
 
     /**
-     * Fetches many records together, each to its place in an array. A part's offset is a record's address, and they are in
-     * order. {@link #record(Disk.Part, byte[])} then gives each.
+     * Reads many records together, past the operating system's cache. Each is as {@link #record(long)} gives it, and is
+     * valid only until the array is next used.
+     *
+     * @param parts in order. Each has a record's address, at least its length, and its place in the array.
      */
-    public void fetch(List<Disk.Part> records, byte[] into) {
-        files.readParts(records.stream().filter(part -> !isHeld(part.offset())).toList(), into);
+    public List<@Nullable LogRecord> records(List<Disk.Part> parts, byte[] into) {
+        files.readParts(parts.stream().filter(part -> !isHeld(part.offset())).toList(), into);
+        List<@Nullable LogRecord> records = new ArrayList<>(parts.size());
+        NavigableMap<Long, Disk.Part> ends = new TreeMap<>();
+        int[] endBytes = {0};
+        for (Disk.Part part : parts) {
+            records.add(parse(part, into, (distance, bytes) -> {
+                ends.putIfAbsent(part.offset() - distance, new Disk.Part(part.offset() - distance, bytes, endBytes[0]));
+                endBytes[0] += bytes;
+                return null;
+            }));
+        }
+        byte[] shared = new byte[endBytes[0]];
+        files.readParts(List.copyOf(ends.values()), shared);
+        for (int at = 0; at < parts.size(); at++) {
+            Disk.Part part = parts.get(at);
+            LogRecord record = records.get(at) != null ? records.get(at) : parse(part, into, (distance, bytes) -> {
+                Disk.Part end = ends.get(part.offset() - distance);
+                return end == null || end.length() != bytes ? null : ByteBuffer.wrap(shared).slice(end.at(), bytes);
+            });
+            records.set(at, record != null ? record : record(part.offset()));
+        }
+        return records;
     }
 
-    /** As {@link #record(long)}, after {@link #fetch}. It is valid only until the array is next used. */
-    public @Nullable LogRecord record(Disk.Part part, byte[] fetched) {
-        // The checksum covers the address, so whatever else the array holds there is refused.
-        LogRecord record = isHeld(part.offset())
+    /** The checksum covers the address, so whatever else the array holds there is refused. */
+    private @Nullable LogRecord parse(Disk.Part part, byte[] fetched, SharedEnd.Earlier earlier) {
+        return isHeld(part.offset())
                 ? null
-                : SharedEnd.parse(part.offset(), ByteBuffer.wrap(fetched).slice(part.at(), part.length()),
-                        (_, _) -> null);
-        return record != null ? record : record(part.offset());
+                : SharedEnd.parse(part.offset(), ByteBuffer.wrap(fetched).slice(part.at(), part.length()), earlier);
     }
 
     private boolean isHeld(long address) {

@@ -76,11 +76,6 @@ public final class BatchReader {
         return seal == null ? null : new SealedBatch(decoded.entries(), seal);
     }
 
-    /** The seal on a record's last entry, which ends at this offset. Null if its block's seal is damaged. */
-    public @Nullable Seal sealOf(LogRecord record, int entriesEnd) {
-        return record.kind() == LogRecord.Kind.ENTRY ? sealFromBlock(record) : BatchCodec.readSeal(record, entriesEnd);
-    }
-
     private @Nullable Seal sealFromBlock(LogRecord record) {
         Tree block = treeAt(BatchCodec.sealAddress(record));
         return block == null ? null : block.tree.seal(BatchCodec.leaf(record), block.onRoot);
