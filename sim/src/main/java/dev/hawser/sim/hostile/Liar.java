@@ -8,6 +8,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -124,7 +125,7 @@ public final class Liar implements Watcher {
         };
     }
 
-    /** Repairs, standing aside and archiving are rare in an honest run, so their messages are made up from the log. */
+    /** Repairs, standing aside, archiving and roll calls are rare in an honest run, so their messages are made up from the log. */
     @Override
     public void storing(Boot boot, SealedBatch batch) {
         if (boot.node() == liar.node && dice.oneIn(8)) {
@@ -136,6 +137,9 @@ public final class Liar implements Watcher {
             sent(boot, to, new Message.StandAside(batch.shard(), batch.first().term(),
                     new Incarnation(boot.engine().boot(), RecoveryStatus.UNVERIFIED)));
             claimArchived(boot, to, batch);
+            Id128 roll = new Id128(batch.shard(), batch.first().index());
+            sent(boot, to, new Message.RollCall(roll, new byte[]{1}));
+            sent(boot, to, new Message.RollAnswer(roll, new byte[]{2}));
         }
     }
 
