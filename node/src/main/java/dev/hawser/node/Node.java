@@ -29,6 +29,7 @@ import dev.hawser.node.operations.ProofOperations;
 import dev.hawser.node.runtime.Alarms;
 import dev.hawser.node.runtime.EngineLoop;
 import dev.hawser.node.runtime.Latencies;
+import dev.hawser.node.runtime.NativeEcdsa;
 import dev.hawser.node.runtime.NodeContext;
 import dev.hawser.node.runtime.NodeThreads;
 import dev.hawser.node.runtime.RefusalCounts;
@@ -77,6 +78,10 @@ public final class Node implements NodeContext, AutoCloseable {
     private final ArchiveWatch archive;
     private final Operations operations;
     private final HawserClient client;
+
+    static {
+        NativeEcdsa.install();
+    }
 
     /** Starts a node with threads of its own. Throws an error for the operator if it cannot. */
     public static Node start(NodeConfig config) throws IOException {
