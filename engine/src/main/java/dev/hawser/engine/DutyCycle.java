@@ -48,9 +48,6 @@ final class DutyCycle {
             return FAILED_NANOS;
         }
         boolean lingering = lingerUntil - loop.now() > 0;
-        if (lingering && !loop.settings.syncBeforeSend()) {
-            return lingerUntil - loop.now();
-        }
         try {
             return lingering ? betweenFlushes() : turn();
         } catch (DamagedException index) {

@@ -80,8 +80,8 @@ final class Inbound {
             waitingBytes.addAndGet(bytes);
             loop.post(() -> take(some, bytes, arrivedAt, gateNanos));
         }
-        if (!passed.isEmpty() && loop.settings.syncBeforeSend()) {
-            loop.platform.wake();
+        if (!passed.isEmpty()) {
+            loop.interrupt(); // An ack may complete a commit.
         }
     }
 

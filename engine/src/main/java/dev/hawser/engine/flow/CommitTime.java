@@ -10,9 +10,9 @@ final class CommitTime {
     private long quickestOfLastAge = Long.MAX_VALUE;
     private long ageEnd;
 
-    CommitTime(long maxLingerMicros, long now) {
+    CommitTime(long flushWaitMicros, long now) {
         // A proposal waits for about three pauses between flushes, which is not queueing.
-        toleranceNanos = 3_000_000 + 3_000 * maxLingerMicros;
+        toleranceNanos = 3_000_000 + 3_000 * flushWaitMicros;
         ageEnd = now;
     }
 

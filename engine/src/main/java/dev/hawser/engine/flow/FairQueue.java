@@ -109,12 +109,12 @@ public final class FairQueue {
     /** {@code later} runs a task once the caller has returned. */
     public FairQueue(Settings settings, LongSupplier clock, BooleanSupplier storeHasRoom, Executor later) {
         windowBytes = Math.max(settings.queueBytes() / 3, LEAST_WINDOW_BYTES);
-        leastTenantBytes = settings.syncBeforeSend() ? LEAST_TENANT_BYTES_ON_SMALL_NODES : LEAST_TENANT_BYTES;
+        leastTenantBytes = settings.small() ? LEAST_TENANT_BYTES_ON_SMALL_NODES : LEAST_TENANT_BYTES;
         this.clock = clock;
         this.storeHasRoom = storeHasRoom;
         this.later = later;
         sharedUntil = clock.getAsLong();
-        commitTime = new CommitTime(settings.maxLingerMicros(), sharedUntil);
+        commitTime = new CommitTime(settings.flushWaitMicros(), sharedUntil);
     }
 
     /** Lets the append proceed now, or else in its turn. */

@@ -5,8 +5,8 @@ import java.util.stream.DoubleStream;
 /**
  * Decides how long the loop gathers between flushes. An idle node flushes at once. A busy one waits in proportion to
  * its load, since a flush costs it and each of its peers a packet, a signature and a sync however little it holds.
- * A small node waits longer still while its core or a partner's is short of time, so that its replica set gets cheaper
- * instead of falling behind. One that only follows one leader does not wait: that leader's pause already spaces its flushes.
+ * It waits longer still while its cores or a partner's are short of time, so that its replica set gets cheaper instead of
+ * falling behind. A small node that only follows one leader does not wait: that leader's pause already spaces its flushes.
  */
 public final class Linger {
     /** A shorter pause saves less than the timer costs. */
@@ -19,6 +19,8 @@ public final class Linger {
     private static final double SCARCE_ROOM = 0.2;
     /** By then flushes cost little beside the requests themselves. */
     private static final long STRAINED_MICROS = 20_000;
+    /** The same on several cores: journal/one-cycle.md. */
+    private static final long LARGE_STRAINED_MICROS = 3_600;
     /** Two readings of the machine's load. A host can take a core's room within a second. */
     private static final double ROOM_MEMORY_NANOS = 400e6;
 
@@ -53,11 +55,11 @@ public final class Linger {
         rate += ((entries - entriesThen + sealed) * 1e9 / (now - then) - rate) / 2;
         blockRate += (blocksTaken * 1e9 / (now - then) - blockRate) / 2;
         room += (machine.room() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
-        boolean pacedByLeader = settings.syncBeforeSend() && sealed == 0 && blocksTaken > 0
+        boolean pacedByLeader = settings.small() && sealed == 0 && blocksTaken > 0
                 && blockRate * settings.maxLingerMicros() <= MAX_BLOCKS_PER_PAUSE * 1e6;
         long nanos = (long) (busyMicros() * 1000 * load());
         lingerNanos = pacedByLeader || nanos < MIN_LINGER_NANOS ? 0 : nanos;
-        syncsFirst = settings.syncBeforeSend() && blocksTaken > 0;
+        syncsFirst = blocksTaken > 0;
         entriesThen = entries;
         statementsThen = statements;
         blocksTaken = 0;
@@ -71,7 +73,8 @@ public final class Linger {
 
     /** The pause on a core with no time to spare. */
     static long strainedMicros(Settings settings) {
-        long longest = settings.syncBeforeSend() ? Math.min(STRAINED_MICROS, settings.failureMillis() * 1000 / 30) : 0;
+        long longest = Math.min(settings.small() ? STRAINED_MICROS : LARGE_STRAINED_MICROS,
+                settings.failureMillis() * 1000 / 30);
         return Math.max(longest, settings.maxLingerMicros());
     }
 

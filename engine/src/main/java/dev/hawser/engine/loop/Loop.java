@@ -58,6 +58,14 @@ public final class Loop extends LoopView {
         }
     }
 
+    /** From any thread. Has what was posted run soon, even if the loop is lingering. */
+    public void interrupt() {
+        // Waking a small node's loop costs nothing, since it shares the caller's thread.
+        if (lingering || settings.small()) {
+            platform.wake();
+        }
+    }
+
     /** Runs a task on the loop once the present one has returned, so that a replica is never entered twice. */
     public void later(Runnable task) {
         deferred.add(task);

@@ -11,16 +11,15 @@ import java.util.concurrent.TimeUnit;
  * @param repairGraceMillis how long a peer may stay away before it is reported for replacement
  * @param queueBytes the bound on each of: appends in flight, frames waiting for the loop, and writes not yet synced
  * @param tailBytes the heap that one peer's uncommitted entries may take
- * @param maxLingerMicros the longest pause between flushes
+ * @param maxLingerMicros the pause between flushes of a busy node that has time to spare
  * @param busyRate the entries a second at which that pause is reached
- * @param syncBeforeSend whether a flush syncs first and then seals and sends, so that one frame carries both entries
- *     and acks. Arrivals are then handled during the pause, which suits a loop that shares the network's thread.
+ * @param small whether it has less than two cores, and so pays more for its flushes than for its entries
  * @param leaderRate the 2 KB entries a second that this node can lead with time to spare; 0 asks that all members lead
  * @param cores this node's share of the machine
  * @param localRetentionBytes about the most archived log to keep; 0 leaves it to the log's age and the disk's room
  */
 public record Settings(int node, long failureMillis, long repairGraceMillis, long queueBytes,
-        long tailBytes, long maxLingerMicros, long busyRate, boolean syncBeforeSend, long leaderRate, double cores,
+        long tailBytes, long maxLingerMicros, long busyRate, boolean small, long leaderRate, double cores,
         long localRetentionBytes) {
     public static final long DEFAULT_FAILURE_MILLIS = 600;
     public static final long DEFAULT_REPAIR_GRACE_MILLIS = 600_000;
@@ -35,9 +34,9 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
         long tailBytes = Math.max(memoryBytes / 4, 2 * queueBytes);
         if (cores >= 2) {
             // A flush costs about the same anywhere, so a node with fewer cores starts to gather sooner.
-            long busyRate = Math.min(20_000, (long) (1500 * cores) + 1);
+            long busyRate = Math.min(40_000, (long) (3000 * cores) + 1);
             return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
-                    1200, busyRate, false, 0, cores, 0);
+                    2400, busyRate, false, 0, cores, 0);
         }
         // One core can afford about 200 flushes a second, however light the load, and part of a core that many fewer.
         long lingerMicros = Math.min((long) (5000 / Math.min(1, cores)), Math.min(30_000, failureMillis * 1000 / 24));
@@ -53,12 +52,17 @@ public record Settings(int node, long failureMillis, long repairGraceMillis, lon
      */
     public Settings withLeaderRate(long rate) {
         return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
-                maxLingerMicros, busyRate, syncBeforeSend, rate, cores, localRetentionBytes);
+                maxLingerMicros, busyRate, small, rate, cores, localRetentionBytes);
     }
 
     public Settings withLocalRetention(long bytes) {
         return new Settings(node, failureMillis, repairGraceMillis, queueBytes, tailBytes,
-                maxLingerMicros, busyRate, syncBeforeSend, leaderRate, cores, bytes);
+                maxLingerMicros, busyRate, small, leaderRate, cores, bytes);
+    }
+
+    /** How long an entry waits for a busy node's flush: half of its pause, which on a small node is often twice the least. */
+    public long flushWaitMicros() {
+        return small ? maxLingerMicros : maxLingerMicros / 2;
     }
 
     public long heartbeatMillis() {

@@ -68,6 +68,19 @@ class LingerTest {
     }
 
     @Test
+    void aNodeOfFourCoresSyncsFirstTooAndStretchesItsPauseLess() {
+        Linger linger = new Linger(Settings.of(1, 600, 600_000, 1L << 30, 4), 0);
+        for (long tick = 1; tick <= 40; tick++) {
+            linger.tookBlock();
+            linger.observe(1000 * tick, 0, new MachineLoad(4, tick <= 20 ? 0.9 : 0, 0), 50_000_000 * tick);
+            if (tick % 20 == 0) {
+                assertEquals(tick == 20 ? 2_400_000 : 3_600_000, linger.lingerNanos());
+                assertTrue(linger.syncsFirst());
+            }
+        }
+    }
+
+    @Test
     void aCatchUpIsStillGathered() {
         assertEquals(PAUSE_NANOS, afterASecond(0, false).lingerNanos());
     }
