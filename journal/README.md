@@ -85,6 +85,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Pages, token reads and HTTP: fewer copies and hand-offs](client-paths.md)
 - [A burst waits, and overload is refused](one-admission.md)
 - [What stops a node of four cores](several-cores.md)
+- [One cycle for every node, and an index that keeps pace](one-cycle.md)
 - [Provisioners, freezes, and orders that name their credential](least-privilege.md)
 - [Listing streams, and importing events](streams-and-import.md)
 - [A restore is a new era of the same cluster](restore.md)
