@@ -46,7 +46,7 @@ public final class CatchUp {
     private record Waiting(Backlog backlog, Lane lane, long after, long since, long number) {}
 
     /** A backlog as it was when its read began. */
-    private record Read(Waiting waiting, int shard, long from, long last, long pastTerm) {
+    private record Read(Waiting waiting, int shard, long from, long last, long pastTerm, boolean shared) {
         /** How many of so many entries only keep pace with the shard's appends. */
         long keepingPace(long entries) {
             return Math.min(entries, last - waiting.since);
@@ -221,7 +221,8 @@ public final class CatchUp {
             if (convoys.isAhead(backlog)) {
                 ahead.add(next);
             } else if (backlog.isWanted()) {
-                reads.add(new Read(take(next), backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm()));
+                reads.add(new Read(take(next), backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm(),
+                        convoys.has(backlog.shard())));
             } else {
                 send(take(next).backlog, 0, Slice.NONE);
             }
@@ -275,7 +276,7 @@ public final class CatchUp {
         List<Slice> slices = new ArrayList<>();
         for (long left = bytes; slices.size() < reads.size() && left > 0;) {
             Read read = reads.get(slices.size());
-            slices.add(reader.read(read.shard, read.from, read.pastTerm, (int) left));
+            slices.add(reader.read(read.shard, read.from, read.pastTerm, (int) left, read.shared));
             left -= Math.max(slices.getLast().bytes(), LEAST_READ_BYTES);
         }
         return slices;
@@ -293,7 +294,7 @@ public final class CatchUp {
             // A busy shard grows during every read, so reads alone would never bring its member back to the live stream.
             // What was appended meanwhile is still in memory.
             send(backlog, backlog.from(),
-                    reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane)));
+                    reader.read(read.shard, backlog.from(), backlog.pastTerm(), sliceBytes(lane), read.shared));
         } else {
             enqueue(backlog, slice.timeMillis() == 0 ? read.waiting.after : slice.timeMillis(),
                     read.sinceAfter(slice.entries()));

@@ -33,7 +33,7 @@ final class CatchUpReader {
     CatchUpReader(Loop loop, Repairs repairs) {
         this.loop = loop;
         this.repairs = repairs;
-        runs = new SharedRuns(loop.store, loop.settings.queueBytes());
+        runs = new SharedRuns(loop.store, loop.settings.queueBytes() / 2);
         proofs = new Proofs(loop.directory);
     }
 
@@ -41,20 +41,21 @@ final class CatchUpReader {
      * Reads from an index on, until it has about {@code maxBytes}. The slice is empty if the read failed.
      *
      * @param pastTerm read on until an entry of a later term than this, even past that size
+     * @param shared whether other members will want the same entries
      */
-    Slice read(int shard, long from, long pastTerm, int maxBytes) {
+    Slice read(int shard, long from, long pastTerm, int maxBytes, boolean shared) {
         // Entries that replace others must arrive in one message, which a run cannot share.
         boolean inBulk = pastTerm == 0 && loop.directory.level() >= Build.SECOND_LEVEL;
         List<Stretch> parts = new ArrayList<>();
         try {
             int bytes = 0;
-            for (Stretch part = read(shard, from, inBulk); part != null;) {
+            for (Stretch part = read(shard, from, inBulk, shared); part != null;) {
                 parts.add(part);
                 bytes += part.weight();
                 boolean enough = part.end().term() > pastTerm
                         ? Math.max(bytes, parts.size() * LEAST_RUN_BYTES) >= maxBytes
                         : bytes >= MAX_BATCH_BYTES;
-                part = enough ? null : read(shard, part.end().index() + 1, inBulk);
+                part = enough ? null : read(shard, part.end().index() + 1, inBulk, shared);
             }
         } catch (DamagedException damage) {
             repairs.found(damage);
@@ -68,9 +69,9 @@ final class CatchUpReader {
      * The first time, only checksums are checked, and hashes and seals are left to the receiver. It may have refused what
      * is read again, and would for ever if that was spoilt in memory before it was stored.
      */
-    private @Nullable Stretch read(int shard, long from, boolean inBulk) {
+    private @Nullable Stretch read(int shard, long from, boolean inBulk, boolean shared) {
         boolean again = from <= furthest.getOrDefault(shard, 0L);
-        Run run = inBulk ? runs.read(shard, from) : null;
+        Run run = inBulk ? runs.read(shard, from, shared) : null;
         if (run != null && (!again || (run.isSound() && proofs.verifies(run.seal(), run.end().hash())))) {
             return noted(shard, run);
         }

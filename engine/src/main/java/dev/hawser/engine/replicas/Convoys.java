@@ -29,6 +29,11 @@ final class Convoys {
                 (_, convoy) -> convoy.remove(backlog) && convoy.isEmpty() ? null : convoy);
     }
 
+    /** Whether more than one member waits for the shard's entries. */
+    boolean has(int shard) {
+        return underWay.getOrDefault(shard, List.of()).size() > 1;
+    }
+
     /** The last of a convoy never is, so one always goes on. */
     boolean isAhead(Backlog backlog) {
         return underWay.getOrDefault(backlog.shard(), List.of()).stream()

@@ -28,9 +28,9 @@ final class SharedRuns {
         this.mostBytes = mostBytes;
     }
 
-    /** As {@link Store#copy}. */
+    /** As {@link Store#copy}. A run is kept only if it is {@code shared}, since the collector copies all that is. */
     @Nullable
-    Run read(int shard, long from) {
+    Run read(int shard, long from, boolean shared) {
         Start start = new Start(shard, from);
         Run run = kept(start);
         // The log may have been cut or replaced since, and the hash of a run's last entry covers all of it.
@@ -39,7 +39,7 @@ final class SharedRuns {
             return run;
         }
         run = store.copy(shard, from);
-        if (run != null) {
+        if (run != null && shared) {
             keep(start, run);
         }
         return run;
