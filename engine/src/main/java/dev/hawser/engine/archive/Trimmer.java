@@ -106,9 +106,15 @@ final class Trimmer {
             if (look != null) {
                 return look.step() ? base : null;
             }
-            publisher.publish(certificate);
             ShardObjects objects = set.histories.objects(shard);
-            base = objects.base(certificate.statement().base());
+            StoredBase stored = loop.store.trims().base(shard);
+            // A node that keeps little trims many times under one certificate, and the first has read it all back.
+            if (stored != null && stored.certificate().isSame(certificate)) {
+                base = stored.base();
+            } else {
+                publisher.publish(certificate);
+                base = objects.base(certificate.statement().base());
+            }
             look = new LastLook(loop, objects, base, set.histories.volumePages, through);
             return null;
         }
