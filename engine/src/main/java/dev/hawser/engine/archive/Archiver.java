@@ -28,6 +28,7 @@ import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.storage.DamagedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +48,14 @@ import org.jspecify.annotations.Nullable;
 public final class Archiver {
     private static final long HOUR_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** Then the members that were not needed are asked too. */
-    private static final long ASK_ALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /**
+     * Then the members that were not needed are asked too. A busy member takes seconds, and asking the rest any sooner
+     * would double the work just when they are all behind.
+     */
+    private static final long ASK_ALL_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long ASK_ALL_FOR_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** Then the store may have lost the objects, so they are made again. It doubles each time. */
-    private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long ABANDON_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MOST_DOUBLINGS = 8;
     /** A failure that has not recurred for this long is over. */
     private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -332,10 +337,13 @@ public final class Archiver {
                 }
             }));
         }
-        // Each check reads the whole volume, so at first no more are asked than a majority needs.
-        members.voters().stream().filter(node -> node != loop.self())
-                .sorted(Comparator.comparing(node -> !shards.failureDetector.reachable(node)))
-                .limit(waited < ASK_ALL_NANOS ? Shards.majority(members.voters().size()) - 1 : Shards.MAX_MEMBERS)
+        // Each check reads the whole volume, so at first no more are asked than a majority needs, and they take turns.
+        List<Integer> others = new ArrayList<>(members.voters());
+        others.remove((Integer) loop.self());
+        Collections.rotate(others, (int) proposal.base.attempt());
+        boolean asksAll = waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
+        others.stream().sorted(Comparator.comparing(node -> !shards.failureDetector.reachable(node)))
+                .limit(asksAll ? Shards.MAX_MEMBERS : Shards.majority(members.voters().size()) - 1)
                 .filter(node -> !proposal.seals.containsKey(node))
                 .forEach(node -> shards.host.send(node, new Message.CertifyRequest(shard.id, statement)));
     }
