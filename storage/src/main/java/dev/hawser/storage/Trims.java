@@ -31,7 +31,7 @@ public interface Trims {
     /** Puts a page of an archived table in a cache on this disk, which may drop it at any time. */
     void shelve(PageRef page, byte[] bytes);
 
-    /** What that cache has in the page's place, which the caller checks. */
+    /** The page from that cache, checked against its hash, or null. */
     byte @Nullable [] shelved(PageRef page);
 
     /** Deletes the copies that no base names. Every base must be durable, and none be on its way. */

@@ -42,7 +42,7 @@ public record PageReader(int shard, Source source, PageCache cache, Shelf shelf)
 
     private byte[] throughShelf(PageRef page) {
         byte[] bytes = shelf.get().apply(page);
-        if (bytes == null || !page.matches(bytes)) {
+        if (bytes == null) {
             bytes = bytes(page);
             shelf.put().accept(page, bytes);
         }

@@ -102,12 +102,12 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
 
     @Override
     public void shelve(PageRef page, byte[] bytes) {
-        filters.put(page.hash().a(), bytes);
+        filters.put(page, bytes);
     }
 
     @Override
     public byte @Nullable [] shelved(PageRef page) {
-        return filters.get(page.hash().a(), page.length());
+        return filters.get(page);
     }
 
     @Override
