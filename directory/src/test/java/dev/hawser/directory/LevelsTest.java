@@ -44,6 +44,7 @@ class LevelsTest {
         assertNull(older.tenant("later"));
     }
 
+    /** CockroachDB 24670: an old build could join just as an upgrade was finalised. */
     @Test
     void aNodeThatJoinsAfterTheConsentsWereGatheredKeepsTheLevelDown() {
         byte[] raise = raise(consents(id, 2, 1, 2, 3, 4, 5));

@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the consensus core to this node's flusher, store and liveness. One serves all replicas. */
 public final class ReplicaHost implements Host, Peers {
+    /** Far more than leaders' clocks differ by. */
+    private static final long HISTORY_MILLIS = 600_000;
     private static final long BACKGROUND_CHANGE_NANOS = 3_000_000;
     /** About what a move costs its leader besides the copy: four configurations, a checkpoint and a hand-over. */
     private static final long MOVE_NANOS = 8_000_000;
@@ -59,6 +61,7 @@ public final class ReplicaHost implements Host, Peers {
     private final Timing timing;
     private final Map<Integer, Vouch> vouches = new HashMap<>();
     private final Linger linger;
+    private final long startedAtMillis;
     private final TailBudget tails;
     private final Blocks blocks;
     private long nextBackgroundChangeAt;
@@ -68,6 +71,7 @@ public final class ReplicaHost implements Host, Peers {
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
         this.linger = linger;
+        startedAtMillis = loop.platform.wallMillis();
         leaderDemand = new LeaderDemand(loop.settings, loop.now());
         this.loop = loop;
         histories = new Histories(loop);
@@ -159,6 +163,7 @@ public final class ReplicaHost implements Host, Peers {
     public void append(SealedBatch batch) {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, batch.entries().size());
         loop.counters.add(Counters.Kind.BYTES_STORED, batch.weight());
+        countIfHistory(batch.timeMillis(), batch.weight());
         loop.store.append(batch);
     }
 
@@ -166,7 +171,15 @@ public final class ReplicaHost implements Host, Peers {
     public void append(Run run) {
         loop.counters.add(Counters.Kind.ENTRIES_STORED, run.size());
         loop.counters.add(Counters.Kind.BYTES_STORED, run.entries().encodedBytes());
+        countIfHistory(run.timeMillis(), run.entries().encodedBytes());
         loop.store.append(run);
+    }
+
+    /** Copying old entries says nothing of how fast the log grows. */
+    private void countIfHistory(long timeMillis, int bytes) {
+        if (timeMillis < Math.max(startedAtMillis, loop.platform.wallMillis() - HISTORY_MILLIS)) {
+            loop.counters.add(Counters.Kind.HISTORY_BYTES_STORED, bytes);
+        }
     }
 
     @Override

@@ -64,7 +64,8 @@ public final class ArchiveWatch {
     }
 
     private long bytesPerDay() {
-        return forecast.bytesPerDay(System.nanoTime(), engine.counters().get(Counters.Kind.BYTES_STORED));
+        long copied = engine.counters().get(Counters.Kind.HISTORY_BYTES_STORED);
+        return forecast.bytesPerDay(System.nanoTime(), engine.counters().get(Counters.Kind.BYTES_STORED) - copied);
     }
 
     /** Waits a little, and returns those of the shards that are archived as far as the command needs. */

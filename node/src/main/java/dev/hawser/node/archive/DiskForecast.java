@@ -22,6 +22,8 @@ final class DiskForecast {
             samples.removeFirst();
         }
         Sample first = samples.getFirst();
-        return nanos == first.nanos ? 0 : (long) ((double) (bytes - first.bytes) / (nanos - first.nanos) * DAY_NANOS);
+        return nanos == first.nanos
+                ? 0
+                : (long) ((double) Math.max(0, bytes - first.bytes) / (nanos - first.nanos) * DAY_NANOS);
     }
 }
