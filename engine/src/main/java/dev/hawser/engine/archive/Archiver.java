@@ -339,7 +339,7 @@ public final class Archiver {
         }
         // Each check reads the whole volume, so at first no more are asked than a majority needs, and they take turns.
         List<Integer> others = new ArrayList<>(members.voters());
-        others.remove((Integer) loop.self());
+        others.removeIf(node -> node == loop.self());
         Collections.rotate(others, (int) proposal.base.attempt());
         boolean asksAll = waited >= (backlog.flushes.isEmpty() ? ASK_ALL_NANOS : ASK_ALL_FOR_FLUSH_NANOS);
         others.stream().sorted(Comparator.comparing(node -> !shards.failureDetector.reachable(node)))
