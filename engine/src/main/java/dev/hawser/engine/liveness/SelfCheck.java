@@ -110,7 +110,7 @@ public final class SelfCheck {
         checkedAt = now;
         MachineLoad load = loop.platform.machineLoad();
         // The cores are idle while the process is paused, which says nothing of its room.
-        room += (load.idle() - load.stolen() - room)
+        room += (load.room() - room)
                 * Math.min(1, (Math.max(0, elapsed - paused) + 1.0) / Math.min(ROOM_MEMORY_NANOS, now - startedAt + 1));
         // A sync is not stuck for having been paused, nor yet for a stall of storage that the peers share.
         boolean shared = vitals.diskStill() < timeouts.sharedStall()

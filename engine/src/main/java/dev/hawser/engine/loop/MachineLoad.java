@@ -7,10 +7,15 @@ package dev.hawser.engine.loop;
  * @param cores how many the process may use, by its affinity and its container's quota
  * @param idle the share of their time, 0 to 1, that the process could have had and nobody used
  * @param stolen the share for which they had work and the hypervisor ran something else
+ * @param compiling the share that went to this process's optimising compiler, where that gives way to other work
  */
-public record MachineLoad(double cores, double idle, double stolen) {
+public record MachineLoad(double cores, double idle, double stolen, double compiling) {
     /** A core that is never idle, and loses a tenth of its time to the host. */
     private static final double NO_ROOM = -0.1;
+
+    public MachineLoad(double cores, double idle, double stolen) {
+        this(cores, idle, stolen, 0);
+    }
 
     /** Stands in where the system does not say, and until the first reading. It is neither short of time nor idle. */
     public static MachineLoad unknown(double cores) {
@@ -24,7 +29,7 @@ public record MachineLoad(double cores, double idle, double stolen) {
 
     /** The share of the time that is to spare, less what the host takes. */
     public double room() {
-        return idle - stolen;
+        return idle + compiling - stolen;
     }
 
     public double idleCores() {

@@ -9,6 +9,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Makes the optimising compiler give way to the node. On a full core the scheduler gives both the same share, so code that
@@ -23,17 +25,20 @@ final class CompilerPriority {
 
     private CompilerPriority() {}
 
-    /** It is only a hint, so it does nothing where the system hides the threads or refuses. */
-    static void lower() {
+    /** Returns the folders of the threads that now give way. There are none where the system hides them or refuses. */
+    static List<Path> lower() {
+        List<Path> lowered = new ArrayList<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (nameOf(thread).startsWith(THREAD_NAME)) {
-                    setNice(Integer.parseInt(thread.getFileName().toString()));
+                if (nameOf(thread).startsWith(THREAD_NAME)
+                        && setNice(Integer.parseInt(thread.getFileName().toString()))) {
+                    lowered.add(thread);
                 }
             }
         } catch (IOException hidden) {
             // The compiler keeps its priority.
         }
+        return lowered;
     }
 
     private static String nameOf(Path thread) throws IOException {
@@ -45,12 +50,12 @@ final class CompilerPriority {
     }
 
     @SuppressWarnings("restricted")
-    private static void setNice(int thread) {
+    private static boolean setNice(int thread) {
         Linker linker = Linker.nativeLinker();
         ValueLayout number = ValueLayout.JAVA_INT;
         try {
-            int _ = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"),
-                    FunctionDescriptor.of(number, number, number, number)).invokeExact(PRIO_PROCESS, thread, NICE);
+            return (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(number, number, number, number)).invokeExact(PRIO_PROCESS, thread, NICE) == 0;
         } catch (Throwable e) {
             throw new LinkageError("setpriority", e);
         }

@@ -5,8 +5,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +26,23 @@ final class CpuMeter {
     private static final int STEAL = 8;
 
     /** Nanoseconds since boot, summed over the allowed cores; {@code charged} is what counts against the quota. */
-    private record Totals(long at, int cores, long user, long idle, long stolen, long charged) {}
+    private record Totals(long at, int cores, long user, long idle, long stolen, long charged, long compiled) {}
 
     private final Path root;
+    private final List<Path> compilers;
     private volatile MachineLoad load = MachineLoad.unknown(Runtime.getRuntime().availableProcessors());
     private BitSet allowed = new BitSet();
     private @Nullable CpuQuota quota;
     private @Nullable Totals last;
     private int samples;
 
-    /** @param root the folder that holds {@code proc} and {@code sys} */
-    CpuMeter(Path root) {
+    /**
+     * @param root the folder that holds {@code proc} and {@code sys}
+     * @param compilers the folders of the compiler's threads that give way
+     */
+    CpuMeter(Path root, List<Path> compilers) {
         this.root = root;
+        this.compilers = compilers;
     }
 
     MachineLoad load() {
@@ -64,12 +71,16 @@ final class CpuMeter {
         double nanos = Math.max(1, after.at - before.at);
         double cores = after.cores;
         double idleCores = (after.idle - before.idle) / nanos;
+        double compilingCores = (after.compiled - before.compiled) / nanos;
         if (quota != null && quota.cores() < cores) {
+            // A quota is spent whatever a thread's priority.
+            compilingCores = 0;
             cores = quota.cores();
             idleCores = Math.min(idleCores, cores - (after.charged - before.charged) / nanos);
         }
-        return new MachineLoad(cores, Math.clamp(idleCores / cores, 0, 1),
-                Math.clamp((after.stolen - before.stolen) / nanos / after.cores, 0, 1));
+        double idle = Math.clamp(idleCores / cores, 0, 1);
+        return new MachineLoad(cores, idle, Math.clamp((after.stolen - before.stolen) / nanos / after.cores, 0, 1),
+                Math.clamp(compilingCores / cores, 0, 1 - idle));
     }
 
     /** Finds the cores and the quota that apply, and returns whether either has changed. */
@@ -109,6 +120,18 @@ final class CpuMeter {
             }
         }
         return new Totals(now, cores, user * TICK_NANOS, idle * TICK_NANOS, stolen * TICK_NANOS,
-                quota == null ? 0 : quota.usedNanos());
+                quota == null ? 0 : quota.usedNanos(), compiledNanos());
+    }
+
+    private long compiledNanos() throws IOException {
+        long nanos = 0;
+        for (Path thread : compilers) {
+            try {
+                nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+            } catch (NoSuchFileException ended) {
+                // The JVM ends compiler threads that it no longer needs, and some kernels keep no such file.
+            }
+        }
+        return nanos;
     }
 }

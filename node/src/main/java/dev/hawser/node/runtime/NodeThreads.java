@@ -8,6 +8,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,11 +39,13 @@ public final class NodeThreads implements AutoCloseable {
     private final ExecutorService archiveReads = pool("hawser-archive-read", ARCHIVE_READERS);
     private final FairExecutor archiveReadsInTurns = new FairExecutor(archiveReads, ARCHIVE_READERS);
     private final ExecutorService keys = pool("hawser-keys", 1);
-    private final CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
+    private final CpuMeter cpuMeter;
     private final PauseMeter pauseMeter;
 
     /** {@code engineThreads} may be 0, which runs engines on the network's threads and saves waking another. */
-    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes, Duration failureTimeout) {
+    private NodeThreads(int networkThreads, int engineThreads, int cores, int nodes, Duration failureTimeout,
+            List<Path> compilers) {
+        cpuMeter = new CpuMeter(Path.of("/"), compilers);
         pauseMeter = new PauseMeter(failureTimeout);
         // A writer spends its time waiting for a sync, so writers are not limited to the cores.
         logWriters = pool("hawser-log", Math.min(nodes, 64));
@@ -64,16 +67,14 @@ public final class NodeThreads implements AutoCloseable {
     /** For a node that has the process to itself. */
     public static NodeThreads forOneNode(int networkThreads, Duration failureTimeout) {
         int cores = Runtime.getRuntime().availableProcessors();
-        if (cores < ROOMY_CORES) {
-            CompilerPriority.lower();
-        }
-        return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1, failureTimeout);
+        List<Path> compilers = cores < ROOMY_CORES ? CompilerPriority.lower() : List.of();
+        return new NodeThreads(networkThreads, cores > 1 ? 1 : 0, cores, 1, failureTimeout, compilers);
     }
 
     /** For several nodes in one process. They share threads, and nothing that they have verified. */
     public static NodeThreads shared(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes, Duration.ZERO);
+        return new NodeThreads(Math.clamp(nodes, 1, cores), 0, cores, nodes, Duration.ZERO, List.of());
     }
 
     /** For clients' sockets, and all handshakes. Nothing that runs here may block. */

@@ -6,6 +6,7 @@ import dev.hawser.engine.loop.MachineLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +20,7 @@ class CpuMeterTest {
 
     @BeforeEach
     void aMachineOfFourCores() throws IOException {
-        meter = new CpuMeter(root);
+        meter = new CpuMeter(root, List.of(root.resolve("proc/self/task/7")));
         write("proc/self/status", "Name:\tjava\nCpus_allowed_list:\t0,2-3\n");
         write("proc/self/cgroup", "0::/pod/node\n");
         passSeconds(1);
@@ -31,6 +32,26 @@ class CpuMeterTest {
         passSeconds(2);
         meter.sample(SECOND);
         assertLoad(3, 0.4, 0.1);
+    }
+
+    @Test
+    void whatTheCompilerTakesIsRoomUnlessItSpendsAQuota() throws IOException {
+        write("proc/self/task/7/schedstat", "100000000 5 5\n");
+        meter.sample(0);
+        passSeconds(2);
+        write("proc/self/task/7/schedstat", "700000000 5 5\n");
+        meter.sample(SECOND);
+        assertLoad(3, 0.4, 0.1);
+        assertEquals(0.5, meter.load().room(), 1e-9);
+
+        write("sys/fs/cgroup/pod/node/cpu.max", "100000 100000\n");
+        write("sys/fs/cgroup/pod/node/cpu.stat", "usage_usec 0\n");
+        aMachineOfFourCores();
+        meter.sample(0);
+        passSeconds(2);
+        write("proc/self/task/7/schedstat", "1300000000 5 5\n");
+        meter.sample(SECOND);
+        assertEquals(0, meter.load().compiling());
     }
 
     @Test
