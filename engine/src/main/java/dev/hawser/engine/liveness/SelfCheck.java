@@ -25,7 +25,6 @@ public final class SelfCheck {
     public static final double BUSY_MARGIN = 0.12;
     /** A reading of a fifth of a second is no finer than this. */
     private static final double NO_IDLE = 0.06;
-    private static final double THROTTLED = 0.08;
     private static final int TIMES_SLOWER = 4;
     /** A commit does not wait for its leader's disk, which matters only once writes pile up. */
     private static final int DISK_DISCOUNT = 10;
@@ -128,7 +127,7 @@ public final class SelfCheck {
         MachineLoad load = loop.platform.machineLoad();
         boolean full = load.idle() < NO_IDLE;
         // A host throttles a machine that uses its whole share. Such pauses end with the load, so room is the remedy.
-        boolean throttled = full && pause > 0 && load.stolen() >= THROTTLED;
+        boolean throttled = full && pause > 0 && load.isThrottled();
         // One long wait is a collection, and full cores may only be compiling. With both, and twice, a queue is growing.
         long wait = Math.max(vitals.late(), vitals.frameWait());
         overrun = throttled || (full && Math.min(lastWait, wait) > timeouts.harmlessPause());

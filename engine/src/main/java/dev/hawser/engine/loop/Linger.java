@@ -15,8 +15,12 @@ public final class Linger {
     private static final double MAX_BLOCKS_PER_PAUSE = 1.5;
     /** With less room than this, waits for the core add more to the tail than a longer pause does. */
     private static final double AMPLE_ROOM = 0.5;
-    /** With no more than this, any burst of work fills the core. */
-    private static final double SCARCE_ROOM = 0.2;
+    /** The same for one core that is the node's own. A host that throttles also counts its own work for the machine. */
+    private static final double AMPLE_OWN_ROOM = 0.3;
+    /** The pause is at its longest once there is this much less room than is ample. */
+    private static final double STRAIN_SPAN = 0.3;
+    /** Under load such a host shows itself every few minutes. */
+    private static final long THROTTLING_MEMORY_NANOS = 600_000_000_000L;
     /** By then flushes cost little beside the requests themselves. */
     private static final long STRAINED_MICROS = 20_000;
     /** The same on several cores: journal/one-cycle.md. */
@@ -35,10 +39,12 @@ public final class Linger {
     private boolean syncsFirst;
     private double room = AMPLE_ROOM;
     private double partnersRoom = AMPLE_ROOM;
+    private long throttledUntil;
 
     public Linger(Settings settings, long now) {
         this.settings = settings;
         then = now;
+        throttledUntil = now;
     }
 
     /** Counts a block of another node's. */
@@ -55,9 +61,10 @@ public final class Linger {
         rate += ((entries - entriesThen + sealed) * 1e9 / (now - then) - rate) / 2;
         blockRate += (blocksTaken * 1e9 / (now - then) - blockRate) / 2;
         room += (machine.room() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
+        throttledUntil = machine.isThrottled() ? now + THROTTLING_MEMORY_NANOS : throttledUntil;
         boolean pacedByLeader = settings.small() && sealed == 0 && blocksTaken > 0
                 && blockRate * settings.maxLingerMicros() <= MAX_BLOCKS_PER_PAUSE * 1e6;
-        long nanos = (long) (busyMicros() * 1000 * load());
+        long nanos = (long) (busyMicros(now) * 1000 * load());
         lingerNanos = pacedByLeader || nanos < MIN_LINGER_NANOS ? 0 : nanos;
         syncsFirst = blocksTaken > 0;
         entriesThen = entries;
@@ -78,8 +85,9 @@ public final class Linger {
         return Math.max(longest, settings.maxLingerMicros());
     }
 
-    private double busyMicros() {
-        double strain = Math.clamp((AMPLE_ROOM - Math.min(room, partnersRoom)) / (AMPLE_ROOM - SCARCE_ROOM), 0, 1);
+    private double busyMicros(long now) {
+        double ample = settings.small() && now - throttledUntil >= 0 ? AMPLE_OWN_ROOM : AMPLE_ROOM;
+        double strain = Math.clamp((ample - Math.min(room, partnersRoom)) / STRAIN_SPAN, 0, 1);
         return settings.maxLingerMicros() + strain * (strainedMicros(settings) - settings.maxLingerMicros());
     }
 

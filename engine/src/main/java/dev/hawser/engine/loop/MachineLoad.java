@@ -12,6 +12,7 @@ package dev.hawser.engine.loop;
 public record MachineLoad(double cores, double idle, double stolen, double compiling) {
     /** A core that is never idle, and loses a tenth of its time to the host. */
     private static final double NO_ROOM = -0.1;
+    private static final double THROTTLED = 0.08;
 
     public MachineLoad(double cores, double idle, double stolen) {
         this(cores, idle, stolen, 0);
@@ -27,9 +28,14 @@ public record MachineLoad(double cores, double idle, double stolen, double compi
         return Math.clamp((ample - room) / (ample - NO_ROOM), 0, 1);
     }
 
-    /** The share of the time that is to spare, less what the host takes. */
+    /** Whether the host is holding the machine back, as it does one that has used up its share. */
+    public boolean isThrottled() {
+        return stolen >= THROTTLED;
+    }
+
+    /** The share of the time that is to spare, less what the host takes. A host takes no notice of the compiler's priority. */
     public double room() {
-        return idle + compiling - stolen;
+        return idle + (isThrottled() ? 0 : compiling) - stolen;
     }
 
     public double idleCores() {

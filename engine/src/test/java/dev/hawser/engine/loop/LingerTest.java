@@ -47,14 +47,32 @@ class LingerTest {
     @Test
     void thePauseGrowsAsTheCoreRunsOutOfTime() {
         assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, MachineLoad.unknown(1)).lingerNanos());
-        assertEquals(12e6, (double) afterASecond(4, true, 100, new MachineLoad(1, 0.4, 0.05)).lingerNanos(), 0.5e6);
+        assertEquals(12e6, (double) afterASecond(4, true, 100, new MachineLoad(1, 0.45, 0.1)).lingerNanos(), 0.5e6);
         assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.3)).lingerNanos());
+    }
+
+    @Test
+    void aCoreThatNoHostThrottlesCanBeFuller() {
+        MachineLoad own = new MachineLoad(1, 0.35, 0);
+        Linger linger = afterASecond(4, true, 100, own);
+        assertEquals(PAUSE_NANOS, linger.lingerNanos());
+        linger.observe(2100, 210, new MachineLoad(1, 0.45, 0.1), 1_050_000_000);
+        linger.observe(200_000, 220, own, 60_000_000_000L);
+        assertEquals(12.5e6, (double) linger.lingerNanos(), 1e3);
+        linger.observe(2_000_000, 230, own, 602_000_000_000L);
+        assertEquals(PAUSE_NANOS, linger.lingerNanos());
+    }
+
+    @Test
+    void aCompilerThatGivesWayIsNoReasonToWaitUnlessTheHostThrottles() {
+        assertEquals(PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0, 0.5)).lingerNanos());
+        assertEquals(4 * PAUSE_NANOS, afterASecond(4, true, 100, new MachineLoad(1, 0, 0.1, 0.5)).lingerNanos());
     }
 
     @Test
     void thePauseFollowsThePartnerWithTheLeastRoom() {
         Linger linger = afterASecond(4, true);
-        linger.observePartners(DoubleStream.of(0.9, Double.NaN, 0.1));
+        linger.observePartners(DoubleStream.of(0.9, Double.NaN, 0));
         linger.observe(2100, 210, new MachineLoad(1, 0.9, 0), 1_050_000_000);
         assertEquals(4 * PAUSE_NANOS, linger.lingerNanos());
         linger.observePartners(DoubleStream.of(Double.NaN));

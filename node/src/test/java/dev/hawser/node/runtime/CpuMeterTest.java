@@ -35,14 +35,14 @@ class CpuMeterTest {
     }
 
     @Test
-    void whatTheCompilerTakesIsRoomUnlessItSpendsAQuota() throws IOException {
+    void whatTheCompilerTakesIsToldApartUnlessItSpendsAQuota() throws IOException {
         write("proc/self/task/7/schedstat", "100000000 5 5\n");
         meter.sample(0);
         passSeconds(2);
         write("proc/self/task/7/schedstat", "700000000 5 5\n");
         meter.sample(SECOND);
         assertLoad(3, 0.4, 0.1);
-        assertEquals(0.5, meter.load().room(), 1e-9);
+        assertEquals(0.2, meter.load().compiling(), 1e-9);
 
         write("sys/fs/cgroup/pod/node/cpu.max", "100000 100000\n");
         write("sys/fs/cgroup/pod/node/cpu.stat", "usage_usec 0\n");
