@@ -35,9 +35,11 @@ final class Lookout {
     private final Executor executor;
     private final Map<Long, Watch> watches = new HashMap<>();
     private final Map<Long, Look> looks = new HashMap<>();
+    private final long lookEveryMillis;
     private long lookedAt;
 
-    Lookout(FeedShards shards, Executor executor) {
+    Lookout(FeedShards shards, Executor executor, long roundMillis) {
+        lookEveryMillis = Math.max(LOOK_EVERY_MILLIS, roundMillis);
         this.shards = shards;
         this.executor = executor;
     }
@@ -46,7 +48,7 @@ final class Lookout {
     Set<Long> stalled(Roster roster, long self, Cursor clear, long now) {
         watches.keySet().removeIf(id -> !roster.has(id));
         looks.keySet().removeIf(id -> !roster.has(id));
-        boolean due = Math.abs(now - lookedAt) >= LOOK_EVERY_MILLIS;
+        boolean due = Math.abs(now - lookedAt) >= lookEveryMillis;
         lookedAt = due ? now : lookedAt;
         for (Roster.Member member : roster.members()) {
             Watch watch = watches.get(member.id());

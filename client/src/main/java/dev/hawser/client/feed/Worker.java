@@ -35,6 +35,8 @@ public final class Worker implements AutoCloseable {
     private static final int FIRST_BATCH = 16;
     /** A batch is sized to take this part of the patience, so that a slow handler is not taken for a dead one. */
     private static final int PATIENCE_PARTS = 5;
+    /** An idle worker must find an event, and save it, before the others take it for dead. */
+    private static final int ROUNDS_IN_PATIENCE = 4;
     private static final SecureRandom IDS = new SecureRandom();
 
     private enum Purpose {
@@ -61,6 +63,8 @@ public final class Worker implements AutoCloseable {
     private @Nullable FeedBatch inHand;
     private long handedAt;
     private int batchSize = FIRST_BATCH;
+    /** Lasts from one call to the next, or a caller who waits briefly would keep an idle worker busy. */
+    private long pauseMillis = SHORTEST_PAUSE_MILLIS;
     private long metAt;
     private long savedAt;
     private boolean fenced;
@@ -74,7 +78,7 @@ public final class Worker implements AutoCloseable {
         this.scheduler = scheduler;
         this.clock = clock;
         positions = feeds.positions(group.tenant());
-        lookout = new Lookout(shards, scheduler);
+        lookout = new Lookout(shards, scheduler, roundMillis());
         done = parse(null);
     }
 
@@ -93,11 +97,10 @@ public final class Worker implements AutoCloseable {
         scheduler.requireMayBlock();
         finishBatch();
         long began = System.nanoTime();
-        // Asking every shard of a wide feed is dear.
-        long longestPause = Math.max(LONGEST_PAUSE_MILLIS, shards.width());
-        for (long pause = SHORTEST_PAUSE_MILLIS; !closed; pause = Math.min(2 * pause, longestPause)) {
+        while (!closed) {
             FeedBatch batch = attempt();
             if (batch != null && !batch.events().isEmpty()) {
+                pauseMillis = SHORTEST_PAUSE_MILLIS;
                 inHand = batch;
                 handedAt = clock.getAsLong();
                 return batch;
@@ -106,7 +109,13 @@ public final class Worker implements AutoCloseable {
             if (left <= 0) {
                 break;
             }
+            long pause = pauseMillis;
+            pauseMillis = Math.min(2 * pause, Math.max(LONGEST_PAUSE_MILLIS, roundMillis()));
             pause(Math.min(pause, left));
+            if (pause >= left) {
+                // The caller's next call asks again.
+                break;
+            }
         }
         return new FeedBatch(done.copy(), List.of(), false);
     }
@@ -311,6 +320,11 @@ public final class Worker implements AutoCloseable {
         next = next.with(new Roster.Member(id, version, (int) group.patience().toMillis())).shed(id);
         boolean saves = unsaved && (purpose == Purpose.SAVE || hasPassed(SAVE_MILLIS, savedAt));
         return saves || !roster.hasWrittenSinceEviction(id) || !next.owners().equals(roster.owners()) ? next : null;
+    }
+
+    /** Asking every shard of a wide feed is dear, so it is done at most this often while nothing happens. */
+    private long roundMillis() {
+        return Math.min(shards.width(), group.patience().toMillis() / ROUNDS_IN_PATIENCE);
     }
 
     private boolean hasPassed(long millis, long since) {

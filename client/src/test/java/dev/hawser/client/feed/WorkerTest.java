@@ -70,6 +70,17 @@ class WorkerTest {
     }
 
     @Test
+    void anIdleWorkerAsksItsShardsOnceInAShortWait() {
+        Worker worker = join();
+        IntStream.range(0, 10).forEach(call -> worker.next(Duration.ofMillis(100)));
+        int before = shards.asked.get();
+        worker.next(Duration.ofMillis(100));
+        assertEquals(WIDTH, shards.asked.get() - before);
+        appendEverywhere();
+        assertFalse(worker.next(Duration.ofMillis(100)).events().isEmpty());
+    }
+
+    @Test
     void aPausedWorkerIsReplacedAndItsLateSaveIsRefused() {
         Worker paused = join();
         Worker other = join();
