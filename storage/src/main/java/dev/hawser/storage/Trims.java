@@ -23,6 +23,8 @@ public interface Trims {
     /** The log's size on the disk, and the free space. */
     long roomBytes() throws IOException;
 
+    long logBytes();
+
     /** Durably stores a copy of an archived object, in place of any other. The caller checks it whenever it reads it. */
     void keep(int shard, ObjectId object, byte[] bytes) throws IOException;
 

@@ -84,7 +84,7 @@ public final class Archiver {
         this.publisher = publisher;
         lane = new Lane(loop, this::failed);
         trimming = new Trimming(shards, proofs, publisher);
-        cosigner = new Cosigner(shards, proofs, new Lane(loop, this::failed), () -> trouble = "");
+        cosigner = new Cosigner(shards, proofs, new Lane(loop, this::failed), trimming::isOverdue, () -> trouble = "");
     }
 
     private void failed(RuntimeException failure) {
@@ -239,8 +239,8 @@ public final class Archiver {
     }
 
     private <T> void run(HostedShard shard, Unarchived backlog, Supplier<@Nullable T> job, Consumer<T> then) {
-        boolean urgent = !backlog.flushes.isEmpty() || trimming.isPressed(shard);
-        lane.run(urgent ? Urgency.REDUNDANCY : Urgency.MOVE, job, result -> {
+        Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
+        lane.run(trimming.isPressed(shard) ? Urgency.INDEX : usual, job, result -> {
             if (result == null) {
                 backlog.retryAt = loop.now() + RETRY_NANOS;
             } else if (backlog.equals(led.get(shard.id)) && leads(shard)) {

@@ -54,6 +54,15 @@ final class BaseOffers {
         }
     }
 
+    /** The same if the certificate is proof enough. After a rotation or a move, the next one soon is. */
+    void offerNewest(HostedShard shard, int node) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        if (node != loop.self() && newest != null
+                && areInForce(shard.id, newest.statement().generation(), newest.seals())) {
+            set.host.send(node, new Message.BaseOffer(shard.id, newest));
+        }
+    }
+
     boolean areInForce(int shard, int generation, List<Seal> seals) {
         return generation >= loop.directory.settledGeneration(shard) && seals.stream().noneMatch(proofs::isRetired);
     }

@@ -19,6 +19,7 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +32,18 @@ final class Cosigner {
     private final ShardSet shards;
     private final Proofs proofs;
     private final Lane lane;
+    private final IntPredicate isOverdue;
     private final Runnable onSuccess;
     /** By shard, so that a leader can queue no more than one for each. */
     private final LinkedHashMap<Integer, ArchiveStatement> asked = new LinkedHashMap<>();
     private final Map<Integer, ArchiveStatement> checked = new HashMap<>();
 
-    Cosigner(ShardSet shards, Proofs proofs, Lane lane, Runnable onSuccess) {
+    Cosigner(ShardSet shards, Proofs proofs, Lane lane, IntPredicate isOverdue, Runnable onSuccess) {
         loop = shards.loop;
         this.shards = shards;
         this.proofs = proofs;
         this.lane = lane;
+        this.isOverdue = isOverdue;
         this.onSuccess = onSuccess;
     }
 
@@ -72,7 +75,7 @@ final class Cosigner {
         while (store != null && lane.isIdle() && !asked.isEmpty()) {
             ArchiveStatement statement = asked.pollFirstEntry().getValue();
             if (!statement.equals(checked.get(statement.shard())) && isNext(statement)) {
-                lane.run(Urgency.REDUNDANCY,
+                lane.run(isOverdue.test(statement.shard()) ? Urgency.INDEX : Urgency.REDUNDANCY,
                         new Check(new ShardObjects(store, loop.cluster(), statement.shard()), statement), base -> {
                             if (base != null) {
                                 checked.put(statement.shard(), statement);

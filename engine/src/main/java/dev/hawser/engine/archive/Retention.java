@@ -15,15 +15,23 @@ record Retention(long bytes, long sinceMillis) {
     private static final long KEPT_MILLIS = TimeUnit.DAYS.toMillis(3);
     /** With its index, that much log fills the disk to about 70%. */
     private static final double KEPT_SHARE = 0.65;
+    /** The log passes this only while some shards' archiving is behind. The others then keep less, and at 88% nothing. */
+    private static final double CROWDED_SHARE = 0.75;
+    private static final int GIVEN_UP_FOR_EXCESS = 5;
     /** Each trim writes a base, so it takes this part of what is kept at once. */
     private static final int STEPS = 16;
 
     static Retention of(Loop loop) throws IOException {
-        long room = (long) (KEPT_SHARE * loop.store.trims().roomBytes());
+        long room = mostKept(loop.store.trims().roomBytes(), loop.store.trims().logBytes());
         long chosen = loop.settings.localRetentionBytes();
         return chosen > 0
                 ? new Retention(Math.min(chosen, room), 0)
                 : new Retention(room, loop.platform.wallMillis() - KEPT_MILLIS);
+    }
+
+    static long mostKept(long roomBytes, long logBytes) {
+        double excess = Math.max(0, logBytes - CROWDED_SHARE * roomBytes);
+        return (long) Math.max(0, KEPT_SHARE * roomBytes - GIVEN_UP_FOR_EXCESS * excess);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.consensus.DiskSpace;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -56,21 +57,35 @@ final class Trimming {
 
     /** Whether a leader should cut a volume now, whatever its size, to give disk space back. */
     boolean isPressed(HostedShard shard) {
-        return overdue.get(shard.id) || isAnyDiskFull(shard);
+        return overdue.get(shard.id) || isOutOfRoom(shard);
     }
 
-    private boolean isAnyDiskFull(HostedShard shard) {
+    /** A full member that the majority can do without is no reason to hurry or to wait: it is offered bases instead. */
+    private boolean isOutOfRoom(HostedShard shard) {
         return loop.store.health() != Store.Health.OK
-                || shard.replica.log().configuration().voters().stream().anyMatch(set.host::diskFull);
+                || (!fullMembers(shard).isEmpty() && !DiskSpace.allowsCommits(shard.replica));
+    }
+
+    private List<Integer> fullMembers(HostedShard shard) {
+        return shard.replica.log().configuration().voters().stream().filter(set.host::diskFull).toList();
+    }
+
+    /** Whether entries that this node would trim wait to be archived, which is then as urgent as indexing them. */
+    boolean isOverdue(int shard) {
+        return overdue.get(shard);
     }
 
     /** Each certificate takes room, so a full disk first gains what it can from the last. A long backlog would use it all up. */
     boolean mayCut(HostedShard shard) {
-        return !isAnyDiskFull(shard) || trimmedUnder.getOrDefault(shard.id, -1L) == certified(shard);
+        return !isOutOfRoom(shard) || trimmedUnder.getOrDefault(shard.id, -1L) == certified(shard);
     }
 
     void eachSecond() {
-
+        if (set.failureDetector.anyDiskFull()) {
+            // A full member takes no entries, so it would never hear of the certificates that could empty it.
+            set.all().stream().filter(shard -> shard.replica.leads())
+                    .forEach(shard -> fullMembers(shard).forEach(node -> offers.offerNewest(shard, node)));
+        }
         trimmer.eachSecond(set.all().size() < hosted);
         hosted = set.all().size();
         if (!looking) {

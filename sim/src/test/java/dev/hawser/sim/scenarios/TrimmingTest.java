@@ -384,6 +384,30 @@ class TrimmingTest {
         });
     }
 
+    /** The others keep all that they have, so nothing but its full disk makes the leader offer it a base. */
+    @Test
+    void aMemberThatFilledUpAloneEmptiesByItself() {
+        Stage.play(THREE_OF_SIX, s -> {
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            s.world.archive.set(Fault.DOWN, 1);
+            Machine leader = s.leader(members(s));
+            Machine small = members(s).stream().filter(member -> !member.equals(leader)).findFirst().orElseThrow();
+            small.disk.setCapacity(small.disk.usedBytes() + (600 << 10));
+            for (int more = 20; more > 0; more -= isFull(small) ? 1 : 0) {
+                commit(s, s.newAppend(Request.Append.ANY_VERSION, 2000));
+            }
+
+            s.world.archive.heal();
+            archivist.flushAll();
+            s.within(120 * SECOND, "it has room, and has caught up",
+                    () -> !isFull(small) && s.last(small).equals(s.last(s.leader(members(s)))));
+            assertEquals(0, trimmed(leader));
+            small.disk.setCapacity(Long.MAX_VALUE);
+        });
+    }
+
     @Test
     void disksThatFilledDuringAnOutageEmptyByThemselves() {
         play(s -> {

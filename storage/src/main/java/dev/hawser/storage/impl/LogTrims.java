@@ -82,7 +82,16 @@ record LogTrims(Disk disk, DiskState state, LogFiles files, Log log, Catalog cat
     }
 
     private static long roomBytes(Disk disk, LogFiles files) throws IOException {
-        return files.segments().stream().mapToLong(Segment::fileBytes).sum() + disk.freeBytes();
+        return logBytes(files) + disk.freeBytes();
+    }
+
+    @Override
+    public long logBytes() {
+        return logBytes(files);
+    }
+
+    private static long logBytes(LogFiles files) {
+        return files.segments().stream().mapToLong(Segment::fileBytes).sum();
     }
 
     @Override
