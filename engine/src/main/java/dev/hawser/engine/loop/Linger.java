@@ -39,6 +39,7 @@ public final class Linger {
     private boolean syncsFirst;
     private double room = AMPLE_ROOM;
     private double partnersRoom = AMPLE_ROOM;
+    private double stolen;
     private long throttledUntil;
 
     public Linger(Settings settings, long now) {
@@ -60,8 +61,11 @@ public final class Linger {
         long sealed = statements - statementsThen;
         rate += ((entries - entriesThen + sealed) * 1e9 / (now - then) - rate) / 2;
         blockRate += (blocksTaken * 1e9 / (now - then) - blockRate) / 2;
-        room += (machine.room() - room) * Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
-        throttledUntil = machine.isThrottled() ? now + THROTTLING_MEMORY_NANOS : throttledUntil;
+        double weight = Math.min(1, (now - then) / ROOM_MEMORY_NANOS);
+        room += (machine.room() - room) * weight;
+        // Any host takes a core away for a moment now and then.
+        stolen += (machine.stolen() - stolen) * weight;
+        throttledUntil = stolen >= MachineLoad.THROTTLED ? now + THROTTLING_MEMORY_NANOS : throttledUntil;
         boolean pacedByLeader = settings.small() && sealed == 0 && blocksTaken > 0
                 && blockRate * settings.maxLingerMicros() <= MAX_BLOCKS_PER_PAUSE * 1e6;
         long nanos = (long) (busyMicros(now) * 1000 * load());

@@ -12,7 +12,7 @@ package dev.hawser.engine.loop;
 public record MachineLoad(double cores, double idle, double stolen, double compiling) {
     /** A core that is never idle, and loses a tenth of its time to the host. */
     private static final double NO_ROOM = -0.1;
-    private static final double THROTTLED = 0.08;
+    static final double THROTTLED = 0.08;
 
     public MachineLoad(double cores, double idle, double stolen) {
         this(cores, idle, stolen, 0);

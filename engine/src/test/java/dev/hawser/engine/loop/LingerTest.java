@@ -56,10 +56,12 @@ class LingerTest {
         MachineLoad own = new MachineLoad(1, 0.35, 0);
         Linger linger = afterASecond(4, true, 100, own);
         assertEquals(PAUSE_NANOS, linger.lingerNanos());
-        linger.observe(2100, 210, new MachineLoad(1, 0.45, 0.1), 1_050_000_000);
+        linger.observe(2400, 210, new MachineLoad(1, 0.45, 0.1), 1_200_000_000);
+        assertEquals(PAUSE_NANOS, linger.lingerNanos());
+        linger.observe(4000, 215, new MachineLoad(1, 0.45, 0.1), 2_000_000_000);
         linger.observe(200_000, 220, own, 60_000_000_000L);
         assertEquals(12.5e6, (double) linger.lingerNanos(), 1e3);
-        linger.observe(2_000_000, 230, own, 602_000_000_000L);
+        linger.observe(2_000_000, 230, own, 603_000_000_000L);
         assertEquals(PAUSE_NANOS, linger.lingerNanos());
     }
 
