@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
     private final RoutesProof evidence;
     /** Shared by all routes that follow from one founding. */
     private final RecentSteps steps;
+    private volatile int @Nullable [] firstAlike;
 
     private ProvenRoutes(Hash cluster, VerifyingKey firstAuthority, DirectoryHead head, ClusterMap map,
             Retirements known, RoutesProof evidence, RecentSteps steps) {
@@ -87,6 +90,22 @@ final class ProvenRoutes implements SignedRoutes<ProvenRoutes> {
     @Override
     public ClusterMap map() {
         return map;
+    }
+
+    /** The first shard, in the order of their ordinals, that has the same members in each generation. */
+    int firstAlike(int shard) {
+        int[] first = firstAlike;
+        if (first == null) {
+            // The directory is like no other, since its members also confirm nodes that they do not seat.
+            Map<List<Set<Integer>>, Integer> seen = new HashMap<>();
+            first = IntStream.range(Shards.DIRECTORY, map.shardCount()).map(each -> each == Shards.DIRECTORY
+                    ? each
+                    : seen.computeIfAbsent(map.seating(each).generations().stream().map(Set::copyOf).toList(),
+                            members -> each))
+                    .toArray();
+            firstAlike = first;
+        }
+        return first[Shards.ordinal(shard)];
     }
 
     @Override

@@ -20,14 +20,16 @@ final class Witnesses {
     private static final long WHEN_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_INQUIRIES = 8;
 
-    /** A lease that needs nothing more until the next round, so that most calls take no lock. */
+    /** A lease that needs nothing more for a while, so that most calls take no lock. */
     private record Grant(SharedRounds.View view, int revision, long rank, long until) {}
 
     private final IoThread ioThread;
     private final Shared shared;
     private final SharedRounds rounds;
     private final RoutingTable routingTable;
-    private final LongObjectHashMap<Grant> grants = new LongObjectHashMap<>();
+    /** Among thousands of shards a thread seldom meets one twice in a round, but it meets each replica set often. */
+    private final LongObjectHashMap<Grant> forAlike = new LongObjectHashMap<>();
+    private final LongObjectHashMap<Grant> forOne = new LongObjectHashMap<>();
     private final Set<NodeChannel> inquiries = new HashSet<>();
     private long inquiredAt;
 
@@ -54,20 +56,35 @@ final class Witnesses {
 
     /** Also renews the lease, when that is due. */
     Rounds.Verdict judge(int shard, Identity node) {
-        long key = grantKey(shard, node.node());
-        Grant grant = grants.get(key);
-        if (grant != null && grant.view.equals(rounds.view()) && grant.revision == routingTable.revision()
-                && grant.rank == node.rank() && rounds.clock.nanos() - grant.until < 0) {
+        SharedRounds.View view = rounds.view();
+        if (isInForce(forAlike.get(alikeKey(view, shard, node)), view, node)
+                || isInForce(forOne.get(grantKey(shard, node.node())), view, node)) {
             return Rounds.Verdict.HELD;
         }
         renew(shard);
         return rounds.read(machine -> {
-            if (machine.holdsUntilNextRound(shard, node, routingTable::keyFloor)) {
-                grants.put(key, new Grant(rounds.view(), routingTable.revision(), node.rank(), machine.nextRoundAt()));
-                return Rounds.Verdict.HELD;
+            Rounds.Lull lull = machine.lull(shard, node, routingTable::keyFloor);
+            if (lull == null) {
+                return machine.judge(shard, node, routingTable::keyFloor);
             }
-            return machine.judge(shard, node, routingTable::keyFloor);
+            Grant grant = new Grant(rounds.view(), routingTable.revision(), node.rank(), lull.until());
+            if (lull.forAlike()) {
+                forAlike.put(alikeKey(grant.view, shard, node), grant);
+            } else {
+                forOne.put(grantKey(shard, node.node()), grant);
+            }
+            return Rounds.Verdict.HELD;
         });
+    }
+
+    private static long alikeKey(SharedRounds.View view, int shard, Identity node) {
+        ProvenRoutes routes = view.routes();
+        return grantKey(routes == null ? shard : routes.firstAlike(shard), node.node());
+    }
+
+    private boolean isInForce(@Nullable Grant grant, SharedRounds.View view, Identity node) {
+        return grant != null && grant.view.equals(view) && grant.revision == routingTable.revision()
+                && grant.rank == node.rank() && rounds.clock.nanos() - grant.until < 0;
     }
 
     /** Whether the lease holds already. */

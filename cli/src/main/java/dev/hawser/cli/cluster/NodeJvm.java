@@ -89,7 +89,8 @@ record NodeJvm(long machineBytes, int cores, int nodes, int nodesPerProcess) {
                 .flatMap(value -> Arrays.stream(value.split("\\s+", -1))).filter(option -> !option.isEmpty())
                 .collect(Collectors.toCollection(ArrayList::new));
         options.addAll(extra);
-        List<String> command = new ArrayList<>();
+        // Linux moves a thread to the core of one that wakes it, so a client on this machine would wait behind its callees.
+        List<String> command = new ArrayList<>(crowded() ? List.of("nice", "-n", "10") : List.of());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(sharedFlags("common"));
         command.addAll(sharedFlags("node"));

@@ -59,6 +59,13 @@ public final class Rounds<R extends SignedRoutes<R>> {
         UNSEATED, RETIRED_KEY
     }
 
+    /**
+     * A time in which a lease needs no renewing, and only new routes or a dispute can end it.
+     *
+     * @param forAlike whether the same holds for every shard that has the same members
+     */
+    public record Lull(long until, boolean forAlike) {}
+
     private static final long NO_ROUND = Long.MIN_VALUE;
     private static final int MAX_SEEDS_ASKED = 8;
     /** A question on a new connection costs both ends a handshake, so it is repeated less often. */
@@ -338,9 +345,21 @@ public final class Rounds<R extends SignedRoutes<R>> {
         return judge(rounds, shard, node, keyFloor);
     }
 
-    /** If so, only new routes or a dispute can change the verdict before {@link #nextRoundAt}. */
-    public boolean holdsUntilNextRound(int shard, Identity node, IntToLongFunction keyFloor) {
-        return !rounds.isEmpty() && judge(rounds.subList(0, 1), shard, node, keyFloor) == Verdict.HELD;
+    /** Null unless the verdict is {@code HELD}. */
+    public @Nullable Lull lull(int shard, Identity node, IntToLongFunction keyFloor) {
+        boolean forAlike = true;
+        for (int age = 0; age < rounds.size(); age++) {
+            Round round = rounds.get(age);
+            forAlike &= map().seating(shard).generations().stream().flatMap(List::stream)
+                    .map(voter -> vote(round, voter, keyFloor))
+                    .allMatch(vote -> vote == null || vote.generationFloors().isEmpty());
+            if (judge(rounds.subList(0, age + 1), shard, node, keyFloor) == Verdict.HELD) {
+                // Under an earlier round's lease, the present round's witnesses may need to be asked again.
+                long left = Math.min(timing.step, round.startedAt + timing.lease - now);
+                return new Lull(age == 0 ? nextRoundAt() : now + left, forAlike);
+            }
+        }
+        return null;
     }
 
     private Verdict judge(List<Round> by, int shard, Identity node, IntToLongFunction keyFloor) {
