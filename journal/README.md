@@ -65,6 +65,7 @@ Start with [what we took from prior art](prior-art-and-measurements.md), then
 - [Few leaders, and quicker failover](few-leaders.md)
 - [The first seconds of a slow disk](slow-disk.md)
 - [Small boxes, and many of them](scale.md)
+- [What grows with the cluster](six-hundred-nodes.md)
 - [What a small node pays for](small-nodes.md)
 - [Sixty boxes through the fault script](sixty-boxes.md)
 - [Rotating keys under 7,200 connections](rotation-under-load.md)

@@ -193,7 +193,7 @@ if that failed; this box had restarted, and had 5% of its time idle. It now asks
 - **250,000 a second on 60 cores.** On 15 four-core boxes, the tunnel's daemon and the kernel's workers took a fifth of the
   CPU, and the boxes refused appends while 12 to 35% idle. We did not profile that run.
 - **A directory change at 2,000 packed nodes.** Applying one costs a node under 1 ms, two fifths of it in walking the
-  placements. We did not find where the rest of the 2.6 s goes.
+  placements. [The rest of the 2.6 s](six-hundred-nodes.md#a-nodes-cost) was found later.
 
 ## What 10,000 nodes would take
 
