@@ -56,9 +56,15 @@ final class ConfChangePlanner {
                 current.joint());
     }
 
-    /** Auditors trace the directory's members through its deltas, so the old ones must sign for the new first. */
+    /**
+     * Clients and auditors trace the directory's members through its deltas, so the old ones must sign for the new first.
+     * That delta cannot be made again, so most of the new ones must have stored it.
+     */
     private boolean isOnRecord() {
-        return replica.shard != Shards.DIRECTORY || membership.version() >= replica.log.activeConfiguration().index();
+        long index = replica.log.activeConfiguration().index();
+        return replica.shard != Shards.DIRECTORY || (membership.version() >= index && current.incoming().stream()
+                .filter(node -> replica.host.peers().hasDirectory(node, index))
+                .count() >= Shards.majority(current.incoming().size()));
     }
 
     /** Every new node must be fit and have nothing left to copy, and a majority of the set that it joins be level. */

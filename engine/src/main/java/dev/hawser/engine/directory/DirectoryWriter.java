@@ -61,6 +61,8 @@ public final class DirectoryWriter {
     private boolean publishing;
     private boolean onlyMovesWait = true;
     private long reportsAppendedAt;
+    private int awaitedGeneration;
+    private long awaitedSince;
 
     public DirectoryWriter(Loop loop, Flusher flusher, ShardSet shards, DirectorySync sync) {
         this.loop = loop;
@@ -188,7 +190,8 @@ public final class DirectoryWriter {
     public void publish() {
         HostedShard shard = shards.get(Shards.DIRECTORY);
         long after = loop.directory.version();
-        if (publishing || shard == null || !shard.replica.leads() || shard.committed() <= after) {
+        if (publishing || shard == null || !shard.replica.leads() || shard.committed() <= after
+                || awaitsHandover(shard)) {
             return;
         }
         publishing = true;
@@ -205,6 +208,23 @@ public final class DirectoryWriter {
                 }
             }));
         });
+    }
+
+    /**
+     * A delta that the new members seal across their own handover proves it to no client. So a leader that lacks the old
+     * members' delta gives the sync time to fetch it. If nobody has it any more, orders must still go on.
+     */
+    private boolean awaitsHandover(HostedShard shard) {
+        int generation = shard.replica.log().committedConfiguration().generation();
+        if (generation <= loop.directory.topology().placement(Shards.DIRECTORY).settled()
+                || loop.directory.handoversTo(generation) != null) {
+            return false;
+        }
+        if (generation != awaitedGeneration) {
+            awaitedGeneration = generation;
+            awaitedSince = loop.now();
+        }
+        return loop.now() - awaitedSince < loop.timeouts.stragglers();
     }
 
     /**
