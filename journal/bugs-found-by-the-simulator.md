@@ -43,6 +43,7 @@ its minority.
 | Seed 488 | A late ack from a member's previous boot told the leader of an idle shard that it had caught up. | An unsure follower repeats its ack. |
 | Hostile seeds 72, 79; `aLeaderThatSignsTwoEntries...` | A follower held a leader dismissed for the rest of the term, after a false resignation or after the leader was re-enrolled. | A resignation expires while pulses contradict it. A new key is heard afresh. |
 | Seed 54830 | Caused by the fix for seed 5: a leader with a new key did not come back to write its floor. | It plans its roster again when its key changes. |
+| Clients, seed 771005 | The directory moved, and its next leader had missed the deltas of the move. It cut one of its own across them, which the new members sealed. That node had no proof of the handover, so no new client believed its routes. The rule had asked only that the old leader hold the proof. | Most new members must store it first, and a leader that lacks it waits up to 3 s for a peer's. A node that already lacks it is not mended. |
 
 No seed found a fault in the store or in the directory's own logic, and Jazzer found nothing.
 
