@@ -195,10 +195,11 @@ paths:
   /v1/tenants/{tenant}/positions/{name}/reset:
     post:
       operationId: resetPosition
-      summary: Put a position at start or at cursor, wherever it is now.
+      summary: Put a position at start, at cursor, or with accept_loss at a restore's cut.
       parameters:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/name'
+        - $ref: '#/components/parameters/accept_loss'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/cursor'
       responses:

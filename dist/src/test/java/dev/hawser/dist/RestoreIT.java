@@ -59,6 +59,12 @@ class RestoreIT {
             }
             String resumed = restored.shell(curl + "feed?accept_loss=true&cursor=" + cursor + "'", new byte[0]).out();
             assertTrue(resumed.endsWith("200"), resumed);
+
+            restored.run("position", "reset", "acme", "g", "--cursor", cursor).ok();
+            String next = curl + "groups/g/next' -d '{\"ticket\": null}'";
+            assertTrue(restored.shell(next, new byte[0]).out().endsWith("410"));
+            restored.shell(curl + "positions/g/reset?accept_loss=true' -f -X POST", new byte[0]).ok();
+            assertTrue(restored.shell(next, new byte[0]).out().contains("\"id\":\"new\""));
         } finally {
             old.killClusters();
         }

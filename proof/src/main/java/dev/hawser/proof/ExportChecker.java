@@ -1,6 +1,7 @@
 package dev.hawser.proof;
 
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -10,6 +11,8 @@ import dev.hawser.protocol.trust.ProofException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ public final class ExportChecker {
     private final ExportHead head;
     private final Hash cluster;
     private final Deque<CheckpointBody> unfinished = new ArrayDeque<>();
+    private final Map<Integer, LogPosition> lastAppends = new TreeMap<>();
     /** The current shard's. */
     private List<End> ends = List.of();
     private LogPosition last;
@@ -56,6 +60,11 @@ public final class ExportChecker {
         return events;
     }
 
+    /** By shard, the last entry so far that holds any tenant's events. */
+    public Map<Integer, LogPosition> lastAppends() {
+        return new TreeMap<>(lastAppends);
+    }
+
     /** Checks the next page, and hands over the tenant's own entries in it. */
     public void accept(ExportPage page, Consumer<Entry> own) {
         ProofException.require(!unfinished.isEmpty(), "there is more after the last checkpoint's entry");
@@ -74,6 +83,9 @@ public final class ExportChecker {
         if (page.damage != null) {
             throw damaged(page.damage.getMessage());
         }
+        page.items.reversed().stream()
+                .filter(item -> !item.header().ownerTag().equals(Header.ownerTag(Id128.ZERO, item.header().index())))
+                .findFirst().ifPresent(item -> lastAppends.put(body.shard(), item.position()));
         leaveFinishedShards();
     }
 

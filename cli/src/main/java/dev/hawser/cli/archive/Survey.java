@@ -7,7 +7,7 @@ import dev.hawser.cli.proofs.ProofFiles;
 import dev.hawser.cli.support.Parallel;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,9 +58,9 @@ public final class Survey {
     /** {@code known} are the retirements that the operator's own files show. */
     public Found cuts(ArchivedDirectory archived, Retirements known, Terminal terminal)
             throws IOException, InterruptedException {
-        List<List<CheckpointBody>> proved = new ArrayList<>();
+        List<Map<Integer, LogPosition>> proved = new ArrayList<>();
         for (Path file : expected) {
-            proved.add(ProofFiles.checkpoints(file, archived.directory().cluster()));
+            proved.add(ProofFiles.lastAppends(file, archived.directory().cluster()));
         }
         if (known.version() > archived.directory().version()) {
             terminal.note("hawser: warning: your trust root has seen version " + known.version()
@@ -84,12 +85,12 @@ public final class Survey {
 
         List<String> lacking = new ArrayList<>();
         for (int at = 0; at < proved.size(); at++) {
-            for (CheckpointBody body : proved.get(at)) {
-                Cut cut = cuts[body.shard()];
-                if (!finder.holds(cut, body.position())) {
-                    lacking.add(expected.get(at) + " proves entry " + body.position().index() + " of shard "
-                            + body.shard() + ", and the archive "
-                            + (cut.end().index() < body.position().index()
+            for (Map.Entry<Integer, LogPosition> last : proved.get(at).entrySet()) {
+                Cut cut = cuts[last.getKey()];
+                if (!finder.holds(cut, last.getValue())) {
+                    lacking.add(expected.get(at) + " proves entry " + last.getValue().index() + " of shard "
+                            + last.getKey() + ", and the archive "
+                            + (cut.end().index() < last.getValue().index()
                                     ? "ends at entry " + cut.end().index()
                                     : "has another entry there"));
                 }

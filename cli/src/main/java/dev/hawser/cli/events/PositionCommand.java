@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -80,15 +81,21 @@ public abstract class PositionCommand extends HawserCommand {
         @Nullable
         String cursor;
 
+        @Option(names = "--accept-loss", description = "The cut, wherever a restore lost its place.")
+        boolean acceptLoss;
+
         @Override
         void run(Positions positions) {
+            if (Stream.of(start != null, cursor != null, acceptLoss).filter(given -> given).count() != 1) {
+                throw CliException.usage("give one of --start beginning, --start end, --cursor and --accept-loss");
+            }
             Positions.Saved saved;
-            if (start != null && cursor == null) {
+            if (start != null) {
                 saved = positions.reset(name, ReadCommand.isEnd(start));
-            } else if (start == null && cursor != null) {
+            } else if (cursor != null) {
                 saved = positions.reset(name, cursor.strip());
             } else {
-                throw CliException.usage("give one of --start beginning, --start end and --cursor");
+                saved = positions.acceptLoss(name);
             }
             if (saved == null) {
                 throw CliException.of(ErrorCode.BAD_REQUEST, "there is no such position; see `hawser position list`");

@@ -69,7 +69,7 @@ public final class ReadCommand extends HawserCommand {
     @Option(names = "--type", paramLabel = "TYPE", description = "Only events of this type. Repeat it for more.")
     List<String> types = new ArrayList<>();
 
-    @Option(names = "--accept-loss", description = "If a restore lost the cursor's or position's place, go on from the cut.")
+    @Option(names = "--accept-loss", description = "If a restore lost the cursor's, position's or group's place, go on from the cut.")
     boolean acceptLoss;
 
     @Option(names = "--backward", description = "Newest first.")
@@ -107,8 +107,8 @@ public final class ReadCommand extends HawserCommand {
             throw CliException.usage("name a TENANT, or pass --all-tenants");
         }
         boolean resumes = cursor != null || position != null;
-        if (acceptLoss && !resumes) {
-            throw CliException.usage("--accept-loss goes with --cursor or --position");
+        if (acceptLoss && !resumes && group == null) {
+            throw CliException.usage("--accept-loss goes with --cursor, --position or --group");
         }
         requireRange("--patience", patience, Group.LEAST_PATIENCE.toSeconds(), Group.MOST_PATIENCE.toSeconds());
         if (group != null && (resumes || from() > 0)) {
@@ -159,6 +159,9 @@ public final class ReadCommand extends HawserCommand {
             }
         }
         if (group != null) {
+            if (acceptLoss) {
+                feeds.positions(tenant).acceptLoss(group);
+            }
             work(feeds, new Group(tenant, group, scope, isEnd(where), Limits.PAGE_EVENTS, Duration.ofSeconds(patience)),
                     printer);
             return;

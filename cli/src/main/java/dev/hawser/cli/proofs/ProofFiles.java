@@ -6,33 +6,39 @@ import dev.hawser.proof.Receipt;
 import dev.hawser.proof.ReceiptJson;
 import dev.hawser.proof.TrustRoot;
 import dev.hawser.protocol.crypto.Hash;
-import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.CheckpointBody;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.trust.ProofException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 
 /** Receipts and exports as evidence of how far shards had come. */
 public final class ProofFiles {
     private ProofFiles() {}
 
-    /** The places that a file proves committed. Its keys may have been retired since. */
-    public static List<CheckpointBody> checkpoints(Path file, Hash cluster) throws IOException {
+    /**
+     * By shard, the last append that a file proves committed. Its keys may have been retired since. An export may go on
+     * with control entries, for which alone no shard is archived.
+     */
+    public static Map<Integer, LogPosition> lastAppends(Path file, Hash cluster) throws IOException {
         if (Files.isDirectory(file)) {
             throw CliException.usage(file + " is a folder; name a receipt or an export");
         }
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
             if (ExportFile.startsAt(in)) {
-                return new ExportFile(in, TrustRoot.of(cluster)).checker().head().checkpoints().stream()
-                        .map(Checkpoint::body).toList();
+                ExportFile export = new ExportFile(in, TrustRoot.of(cluster));
+                while (export.checkPage(_ -> {})) {
+                    // Only the ends are wanted.
+                }
+                export.checker().finish();
+                return export.checker().lastAppends();
             }
             Receipt receipt = ReceiptJson.decode(in.readNBytes(VerifyCommand.MAX_RECEIPT_BYTES));
             receipt.verify(TrustRoot.of(cluster));
-            return List.of(receipt.body());
+            return Map.of(receipt.body().shard(), receipt.body().position());
         } catch (ProofException e) {
             throw CliException.failed(file + " does not verify: " + e.getMessage());
         }

@@ -7,12 +7,15 @@ import dev.hawser.cli.cluster.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +33,6 @@ class ArchiveProceduresTest {
         Path first = dir.resolve("first");
         Path second = dir.resolve("second");
         Path receipt = dir.resolve("last.receipt");
-        int base = Ports.freeBase(3);
         Path bundles = dir.resolve("bundles");
         try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 2, Map.of())) {
             cluster.ok("tenant create acme --shards 2");
@@ -54,11 +56,8 @@ class ArchiveProceduresTest {
             cluster.ok("archive verify --expect " + receipt);
 
             cluster.stop(oneIsDown ? new int[]{2, 3} : new int[]{1, 2, 3});
-            Path inventory = Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, 3)
-                    .mapToObj(n -> "127.0.0.1,zone-" + n + "," + (base + n * Ports.PER_NODE) + "\n")
-                    .collect(Collectors.joining("", "host,zone,port\n", "")));
             cluster.ok("cluster restore --accept-loss --archive " + second + " --expect " + receipt + " --inventory "
-                    + inventory + " --set memory=32MiB --out " + bundles);
+                    + inventory() + " --set memory=32MiB --out " + bundles);
         }
         try (var restored = new OperatedCluster(bundles, 3, 0)) {
             restored.start(5, 6);
@@ -79,6 +78,64 @@ class ArchiveProceduresTest {
                     () -> restored.run("read acme account --raw --node 4").out().equals("1234"));
             restored.ok("archive verify");
         }
+    }
+
+    /** A quiet shard's log ends with its last certificate, which the archive never gets. */
+    @Test
+    void onlyReadersOfLostEventsAreStoppedAndTheirGroupsCanGoOn() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path export = dir.resolve("quiet.export");
+        Path later = dir.resolve("later.export");
+        Path bundles = dir.resolve("bundles");
+        List<String> cursors = new ArrayList<>();
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 3, 4, Map.of())) {
+            cluster.ok("archive set " + vault);
+            cluster.ok("tenant create acme --shards 2");
+            cluster.ok("tenant create quiet --shards 2");
+            assertEquals(0, cluster.run(cluster.profile, new byte[]{'1'}, "append quiet account").exit());
+            append(cluster, '1');
+            cluster.ok("archive flush --timeout 60");
+            cursors.add(cluster.ok("read quiet --json").json().get("cursor").asText());
+            cursors.add(cluster.ok("read quiet --start end --json").json().get("cursor").asText());
+            cluster.ok("export quiet --out " + export);
+
+            Path before = dir.resolve("before");
+            copy(vault, before);
+            append(cluster, '2');
+            cluster.ok("export acme --out " + later);
+            cursors.add(cluster.ok("read acme --json").json().get("cursor").asText());
+            cluster.stop(1, 2, 3);
+
+            cluster.ok("archive verify --archive " + before + " --expect " + export);
+            cluster.refused("archive verify --archive " + before + " --expect " + later, "ends at entry");
+            cluster.ok("cluster restore --accept-loss --archive " + before + " --inventory " + inventory()
+                    + " --set memory=32MiB --out " + bundles);
+        }
+        try (var restored = new OperatedCluster(bundles, 3, 0)) {
+            restored.start(4, 5, 6);
+            restored.awaitSaying("is healthy");
+            assertEquals(0, restored.run(restored.profile, new byte[]{'2'}, "append quiet account").exit());
+            assertEquals("2", restored.ok("read quiet --raw --cursor " + cursors.get(0)).out());
+            assertEquals("2", restored.ok("read quiet --raw --cursor " + cursors.get(1)).out());
+
+            append(restored, '3');
+            for (String group : List.of("first", "second")) {
+                restored.ok("position reset acme " + group + " --cursor " + cursors.get(2));
+                restored.refused("read acme --group " + group, "a restore lost");
+            }
+            restored.ok("position reset acme first --accept-loss");
+            assertEquals("3", restored.ok("read acme --raw --group first").out());
+            assertEquals("3", restored.ok("read acme --raw --group second --accept-loss").out());
+            assertEquals("", restored.ok("read acme --raw --group second --accept-loss").out());
+            restored.refused("position reset acme third --accept-loss", "no such position");
+        }
+    }
+
+    private Path inventory() throws IOException {
+        int base = Ports.freeBase(3);
+        return Files.writeString(dir.resolve("machines.csv"), IntStream.range(0, 3)
+                .mapToObj(n -> "127.0.0.1,zone-" + n + "," + (base + n * Ports.PER_NODE) + "\n")
+                .collect(Collectors.joining("", "host,zone,port\n", "")));
     }
 
     private static void append(OperatedCluster cluster, char digit) {

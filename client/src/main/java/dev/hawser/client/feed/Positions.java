@@ -158,6 +158,23 @@ public final class Positions {
         return scope == null ? null : reset(name, toEnd ? feeds.end(scope) : feeds.beginning(scope));
     }
 
+    /**
+     * {@linkplain Feeds#acceptLoss Moves a position back to the cut} wherever a restore lost its place, so that its readers
+     * or its group can go on. One that was not lost stays as it is. Returns null if the name holds nothing.
+     */
+    public @Nullable Saved acceptLoss(String name) {
+        Saved rewound = replace(name, cursor -> {
+            FeedScope scope = cursor == null ? null : feeds.scopeOf(tenant, cursor);
+            if (cursor == null || scope == null) {
+                return null;
+            }
+            String kept = feeds.acceptLoss(scope, cursor);
+            return kept.equals(cursor) ? null : kept;
+        });
+        Saved saved = rewound == null ? load(name) : rewound;
+        return saved.cursor == null ? null : saved;
+    }
+
     /** Saves over whatever others save meanwhile, unless the change gives null. */
     private @Nullable Saved replace(String name, UnaryOperator<@Nullable String> change) {
         while (true) {

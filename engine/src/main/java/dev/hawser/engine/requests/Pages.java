@@ -26,6 +26,8 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.StoreReads;
+import dev.hawser.storage.StoredBase;
+import dev.hawser.storage.Trims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,10 +47,12 @@ public final class Pages {
 
     private final LoopView loop;
     private final StoreReads store;
+    private final Trims trims;
 
-    Pages(LoopView loop, StoreReads store) {
+    Pages(LoopView loop, StoreReads store, Trims trims) {
         this.loop = loop;
         this.store = store;
+        this.trims = trims;
     }
 
     /** Answers with what {@code build} returns, unless that is null or the replica has left in the meantime. */
@@ -184,6 +188,11 @@ public final class Pages {
 
     /** An entry's hash covers its tenant's secret id, so a part of it tells a neighbour nothing. */
     private Anchor anchor(int shard, long index) {
+        // A quiet shard's readers wait at its last trimmed entry, and must not need the archive for that.
+        StoredBase base = trims.base(shard);
+        if (base != null && base.trimmed().index() == index) {
+            return base.trimmed().anchor();
+        }
         return index == 0 ? Anchor.START : slot(shard, index).position().anchor();
     }
 
@@ -234,6 +243,27 @@ public final class Pages {
             addAnchor(anchors, shard.id, through);
         }
         return new Reply.FeedPage(events, through, through < committed, anchors);
+    }
+
+    /**
+     * Ends a last page before the control entries that end the log. No shard is archived for those alone, so a restore
+     * that loses no event would still lose a cursor past them.
+     */
+    Reply.FeedPage endAtEvents(Request.Feed feed, Reply.FeedPage page) {
+        int shard = feed.shard();
+        long floor = Math.max(feed.after() == Cursor.END ? 0 : feed.after(), trims.trimmed(shard));
+        long through = page.through();
+        while (!page.more() && through > floor && slot(shard, through).owner() == 0) {
+            through--;
+        }
+        if (through == page.through()) {
+            return page;
+        }
+        long end = through;
+        List<Anchor> anchors = new ArrayList<>(page.anchors());
+        anchors.removeIf(anchor -> anchor.index() > end);
+        addAnchor(anchors, shard, end);
+        return new Reply.FeedPage(page.events(), end, false, anchors);
     }
 
     /** A follower may have taken an entry before it knew the tenant, so the binding is checked again here. */

@@ -60,7 +60,7 @@ final class Reads {
     /** The usual read, of one event that was just written, is less work than handing it to another thread and back. */
     private @Nullable Reply fromMemory(HostedShard shard, PendingRead pending, Request.Read read, Tenant tenant,
             Token token, Runnable otherwise) {
-        Pages recent = new Pages(loop, loop.store.inMemory());
+        Pages recent = new Pages(loop, loop.store.inMemory(), loop.store.trims());
         try {
             if (hasFewReads(pending) && !recent.isLongerThan(1, shard.id, read, tenant)) {
                 return recent.read(shard.id, read, tenant, token, pending);
@@ -73,7 +73,7 @@ final class Reads {
     }
 
     private Pages pages(History history) {
-        return new Pages(loop, history);
+        return new Pages(loop, history, loop.store.trims());
     }
 
     private static boolean hasFewReads(PendingRead pending) {
@@ -149,7 +149,7 @@ final class Reads {
             }
             if (!page.events().isEmpty() || page.more() || proven) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);
-                return page;
+                return pages.endAtEvents(read.feed, page);
             }
             loop.post(() -> awaitMore(read, page));
             return null;
@@ -173,7 +173,7 @@ final class Reads {
             if (shard.committed() > empty.through()) {
                 scan(read, empty.through(), true);
             } else {
-                Pages.serve(shard, set, read.pending, _ -> empty);
+                Pages.serve(shard, set, read.pending, history -> pages(history).endAtEvents(read.feed, empty));
             }
         };
         if (shard.isAnswering() && shard.currency.isProvenAt(read.currentAt)) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Named positions. What takes many requests blocks, on a virtual thread. */
 public final class PositionEndpoints {
@@ -48,16 +49,18 @@ public final class PositionEndpoints {
 
     CompletableFuture<Response> reset(HttpCall call) {
         Positions positions = feeds(call).positions(call.tenant());
-        call.target().allow("start", "cursor");
+        call.target().allow("start", "cursor", "accept_loss");
         String name = call.name("position name", 4);
         String cursor = call.target().text("cursor");
-        if ((cursor == null) == (call.target().text("start") == null)) {
-            throw Problem.badRequest("give one of start=beginning, start=end and cursor");
+        boolean acceptsLoss = call.target().choice("accept_loss", "false", "true");
+        if (Stream.of(call.target().text("start") != null, cursor != null, acceptsLoss).filter(given -> given)
+                .count() != 1) {
+            throw Problem.badRequest("give one of start=beginning, start=end, cursor and accept_loss=true");
         }
         return blocking(() -> {
-            Positions.Saved saved = cursor == null
-                    ? positions.reset(name, FeedEndpoints.startsAtEnd(call))
-                    : positions.reset(name, cursor);
+            Positions.Saved saved = cursor != null
+                    ? positions.reset(name, cursor)
+                    : acceptsLoss ? positions.acceptLoss(name) : positions.reset(name, FeedEndpoints.startsAtEnd(call));
             if (saved == null) {
                 throw new Problem(404, "not_found", "there is no such position");
             }

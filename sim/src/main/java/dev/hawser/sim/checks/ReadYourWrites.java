@@ -117,8 +117,9 @@ final class ReadYourWrites extends Check {
         require(page.through() >= feed.after() && page.through() <= Math.max(log.size(), feed.after()),
                 () -> call + " goes through " + page.through());
         boolean isPrefix = page.more() || (feed.waitMillis() > 0 && !page.events().isEmpty());
-        require(isPrefix || page.through() >= call.committedBefore(feed.shard()),
-                () -> call + " ends at " + page.through() + ", before the commit");
+        require(isPrefix || LongStream.range(page.through(), call.committedBefore(feed.shard()))
+                .noneMatch(before -> log.get((int) before).entry.body() instanceof EventBatch),
+                () -> call + " ends at " + page.through() + ", before a committed append");
         List<StoredEvent> expected = new ArrayList<>();
         for (long index = feed.after() + 1; index <= page.through(); index++) {
             if (log.get((int) index - 1).entry.body() instanceof EventBatch eventBatch
