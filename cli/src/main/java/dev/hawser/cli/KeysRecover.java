@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -176,9 +177,13 @@ public final class KeysRecover extends HawserCommand {
 
     private static Doubt describe(Suspects.Issued issued) {
         Credential credential = issued.credential();
-        return new Doubt(issued.index(), "credential " + credential.name() + " for " + (credential.tenants().isEmpty()
+        String reach = credential.tenants().isEmpty()
                 ? "all tenants"
-                : credential.tenants().stream().sorted().collect(Collectors.joining(", "))));
+                : credential.tenants().stream().sorted().collect(Collectors.joining(", "));
+        String access = credential.access().name().toLowerCase(Locale.ROOT);
+        return new Doubt(issued.index(),
+                "credential " + credential.name() + (credential.access().isRole() ? "" : " for " + reach)
+                        + ", " + access + (credential.label().isEmpty() ? "" : ", labelled " + credential.label()));
     }
 
     private String text(Recovered result, AuthoritySecrets secrets) {

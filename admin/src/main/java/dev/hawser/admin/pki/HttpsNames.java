@@ -2,6 +2,7 @@ package dev.hawser.admin.pki;
 
 import dev.hawser.api.KeyRank;
 import dev.hawser.directory.topology.IssuedKey;
+import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.transport.Der;
 import dev.hawser.transport.Identity;
@@ -13,6 +14,8 @@ import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,17 @@ public final class HttpsNames {
         } catch (GeneralSecurityException | RuntimeException forged) {
             return List.of();
         }
+    }
+
+    /** The names that a new node gets: those that the directory has for most of the others, as a proxy's is. */
+    public static List<String> shared(Topology topology) {
+        List<NodeEntry> members = topology.members();
+        Map<String, Integer> holders = new TreeMap<>();
+        members.forEach(
+                node -> approved(topology, node.id(), null).forEach(name -> holders.merge(name, 1, Integer::sum)));
+        // A lone node's names are its own.
+        return holders.entrySet().stream().filter(each -> each.getValue() > Math.max(1, members.size() / 2))
+                .map(Map.Entry::getKey).toList();
     }
 
     /** The names in a key's certificates, whoever signed them. */

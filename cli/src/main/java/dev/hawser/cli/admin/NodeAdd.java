@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.admin.AgreedBase;
 import dev.hawser.admin.DirectoryView;
+import dev.hawser.admin.pki.HttpsNames;
 import dev.hawser.api.Limits;
 import dev.hawser.cli.cluster.LocalCluster;
 import dev.hawser.cli.cluster.LocalNode;
@@ -14,6 +15,7 @@ import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.node.config.ClusterFounder;
+import dev.hawser.node.config.HttpsSettings;
 import dev.hawser.node.config.NodeConfig;
 import dev.hawser.transport.Addresses;
 import java.io.IOException;
@@ -129,8 +131,10 @@ public final class NodeAdd extends AdminCommand {
         Bundle bundle = new Bundle(folder);
         if (!awaitsItsOrder(bundle, admin, node)) {
             DirectoryView view = admin.directory();
+            List<String> names = HttpsNames.shared(view.topology());
             Bundle.create(folder, admin.requireGenuine(view.topology()), view.topology(),
-                    admin.evidence().position(view.version()).orElse(null), admin.authority(), node, Map.of());
+                    admin.evidence().position(view.version()).orElse(null), admin.authority(), node,
+                    names.isEmpty() ? Map.of() : Map.of(HttpsSettings.NAMES, String.join(",", names)));
             Optional<byte[]> base = AgreedBase.fetch(admin.evidence());
             if (base.isPresent()) {
                 PrivateFiles.replace(bundle.directoryBase(), base.get());

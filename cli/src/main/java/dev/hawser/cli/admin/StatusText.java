@@ -40,6 +40,14 @@ final class StatusText {
             lines.add("The cluster is at level " + report.level()
                     + ", and every node knows a higher one. `hawser cluster upgrade` raises it.");
         }
+        // Two builds may have one version's name, and a large cluster's table shows few nodes.
+        int newest = members.stream().map(NodeRow::newestLevel).filter(Objects::nonNull).reduce(0, Math::max);
+        List<Integer> older = members.stream().filter(node -> node.newestLevel() != null && node.newestLevel() < newest)
+                .map(NodeRow::id).toList();
+        if (!older.isEmpty()) {
+            lines.add("");
+            lines.add("Still on a release from before level " + newest + ": " + Names.nodes(older) + ".");
+        }
 
         List<NodeRow> shown = allNodes || members.size() <= MOST_NODES
                 ? members

@@ -134,6 +134,19 @@ class HttpsNetworkTest {
     }
 
     @Test
+    @ExtendWith(ShortWaits.class)
+    void anAddedNodeGetsTheNamesThatMostOthersHave(@TempDir Path dir) throws Exception {
+        try (var grown = new OperatedCluster(dir, 3, 1, Map.of())) {
+            grown.ok("keys rotate --node 1 --https-names front.example.net,own.example.net");
+            grown.ok("keys rotate --node 2 --https-names front.example.net");
+            grown.ok("node add --host 127.0.0.1 --zone x --port " + grown.sparePort + " --out " + grown.bundle(4));
+            grown.start(4);
+            assertTrue(grown.running(4).keys().names("front.example.net"));
+            assertFalse(grown.running(4).keys().names("own.example.net"));
+        }
+    }
+
+    @Test
     void theNginxRecipePassesEventsAndChecksTheNodes(@TempDir Path folder) throws Exception {
         writeCertificate(folder, OUTSIDER, 3600);
         Files.copy(cluster.dir.resolve("ca.pem"), folder.resolve("ca.pem"));

@@ -30,9 +30,22 @@ class StatusTextTest {
         assertTrue(text.matches("(?s).*\n3 [^\n]* follows_only +7% .*\nNode 3: its disk is full\\..*"), text);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 600})
+    void nodesThatAwaitTheirUpgradeAreNamed(int nodes) {
+        String text = text(nodes, Map.of(), 2);
+        assertTrue(text.contains("Still on a release from before level 2: nodes 3-" + nodes + "."), text);
+        assertFalse(text(nodes, Map.of(), 0).contains("Still on"));
+        assertFalse(text(nodes, Map.of(), nodes).contains("Still on"));
+    }
+
     private static String text(int nodes, Map<String, Long> rejected) {
+        return text(nodes, rejected, 0);
+    }
+
+    private static String text(int nodes, Map<String, Long> rejected, int upgraded) {
         List<StatusReport.NodeRow> rows = IntStream.rangeClosed(1, nodes).mapToObj(id -> new StatusReport.NodeRow(id,
-                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null, "dev", 1,
+                "a", "up", 1, rejected, Map.of(), "n:1", 1, 0, 1L, List.of(), null, "dev", id <= upgraded ? 2 : 1,
                 id == 3
                         ? new NodeFitness("follows_only", "its disk is full", 7, 0)
                         : new NodeFitness("preferred", "", 60, 0)))

@@ -46,6 +46,8 @@ class StolenAuthorityTest {
                     "node add --host 127.0.0.1 --zone x --port " + cluster.sparePort + " --out " + cluster.bundle(4));
             cluster.start(4);
             ok(cluster, thief, "shards rebalance");
+            String watcher = ok(cluster, thief, "credential create --monitor --label wall --json").json().get("id")
+                    .asText();
             ok(cluster, profile("second"), "credential revoke " + Profile.load(cluster.profile).key());
             cluster.refused("tenant list", "revoked");
 
@@ -53,6 +55,7 @@ class StolenAuthorityTest {
             assertEquals(1, first.exit(), first::toString);
             assertTrue(first.out().contains("credential " + backDoor + " for all tenants")
                     && first.out().contains("node 4 at"), first::toString);
+            assertTrue(first.out().contains("credential " + watcher + ", monitor, labelled wall"), first::toString);
             assertLockedOut(cluster, thief, profile("second"));
             assertEquals(1, topology(cluster).authorityFloor());
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record HttpsSettings(@Nullable Own own, List<String> names) {
     static final String CERTIFICATE = "https-certificate";
     static final String KEY = "https-key";
-    static final String NAMES = "https-names";
+    public static final String NAMES = "https-names";
 
     public record Own(Path certificate, Path key) {}
 
