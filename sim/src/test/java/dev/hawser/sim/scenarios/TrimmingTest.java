@@ -93,6 +93,29 @@ class TrimmingTest {
         s.never(15 * SECOND, "a replica trims", () -> members(s).stream().anyMatch(member -> trimmed(member) > before));
     }
 
+    /** A cursor past the last certificate would be lost in a restore that lost no event. */
+    @Test
+    void aQuietShardsReaderWaitsWhereTheArchiveEndsAndNeedsNoStore() {
+        play(s -> {
+            trimAll(s, 5);
+            s.run(SECOND);
+            Machine member = members(s).getFirst();
+            Reply.FeedPage all = (Reply.FeedPage) s.ask(member,
+                    new Request.Feed(s.key, Stage.TENANT, null, 0, 0, 100, 0));
+            assertEquals(s.replica(member).log().archived().through(), all.through());
+            assertTrue(all.through() < s.committed(member) && !all.more());
+
+            s.world.archive.set(Fault.DOWN, 1);
+            Anchor end = all.anchorAt(all.through());
+            for (Machine each : members(s)) {
+                for (int waitMillis : new int[]{0, 100}) {
+                    assertEquals(new Reply.FeedPage(List.of(), end.index(), false, List.of(end)), s.ask(each,
+                            new Request.Feed(s.key, Stage.TENANT, null, 0, end.index(), 100, waitMillis, end)));
+                }
+            }
+        });
+    }
+
     /** Pulsar 9306: an offload counted as complete though its record was never written. */
     @Test
     void anUploadWithoutACertificateTrimsNothing() {
