@@ -77,3 +77,46 @@ mistakes. It got no wrong answer, and the manual was right wherever it followed 
 
 Left as they are: `receipt --out` overwrites a file, where `export` refuses to, and a position takes any text that looks
 like a cursor.
+
+## A billing team's trial
+
+A third model had only the README and the manual, and built the tarball as they say. Five local nodes, 16 shards, one run of each.
+
+| Task | Result |
+|---|---|
+| A wallet on Java 17: eight threads try 3,200 payments from 2,000 cents, at expected versions, while a node is killed | Compiled the first time. 2,000 were taken, and no balance fell below 0. |
+| Two groups of two workers, in Java and the command; one of each paused for 12 s, and the other then killed | Each group handled all 2,020 events, with 10 and 13 repeats. In Java no stream waited over 6.7 s. |
+| A provisioner, a monitor, freezes and listings, by command and HTTP | As the manual says, refusals included |
+| 21 small files to import, among them UTF-16, a code page, gzip, an array, joined files and a cut line | Each was taken or refused with its line and cause, alike by command and HTTP. |
+| 400,000 lines by command, interrupted twice; 200,000 over HTTP, interrupted once | The totals were right, and a stream that was read from each was whole. |
+| nginx by the recipe, under another name, through a kill, a removal, a rotation and a recovery | Worked, but for the rows below |
+
+| Found | Now |
+|---|---|
+| An added node lacked the name that nginx checks, and `status` said healthy. | `node add` gives it the names that the directory has for most nodes. A founder's names are not there until a rotation. |
+| A request that nginx sent to a frozen node hung. | The manual says so. The timeout must outlast a long poll. |
+| The recipe for importing over HTTP buried its answers in curl's meters. | One line for each part |
+
+## A restore drill
+
+The same model archived 200 MB to SeaweedFS and to a folder, let the nodes trim, killed and deleted them, and restored on other addresses, once onto
+three nodes in place of five. Every archived event came back. A later token and cursor got `lost_in_restore`, and its receipt failed `--expect`.
+An old authority file, a missing one and four changed bytes were each refused by name.
+
+**It also reported losses where there were none.** After a flush and a restore, every reader that had caught up was refused, and so was
+`--expect` with an export. Each certificate is an entry, so a quiet shard is always one entry past its archive, and cursors ended there.
+
+| Option | |
+|---|---|
+| Archive the certificate too | That makes another. |
+| Forgive a cursor just past the cut | Its hash cannot show that the entry held no event. |
+| **A last page ends before the log's closing control entries** | Chosen. No format changes, and old clients gain too. Each poll of a quiet shard passes those few entries again. |
+
+A reader then waits on the last trimmed entry, so its hash now comes from the replica's base and not from the store. `--expect` reads the whole export, and
+compares its last append. The simulator's rule changed from "through the commit" to "past every committed append". A cursor that has passed a neighbour's
+lost event is still refused: telling those apart would take a new format.
+
+| Also found | Now |
+|---|---|
+| A group whose position was lost could only start again from the beginning or the end. | A position can be reset to the cut, in all three interfaces. |
+| The steps left out S3's options and the old trust root, and had profiles edited by hand. | They have them, and use `trust refresh`. |

@@ -14,3 +14,29 @@ enforced, so peaks were read from `VmHWM`: 158 to 179 MiB. It rolled from the la
 recovered from a theft with a node down. All 21 appends made along the way were read back. There was no other load.
 
 The start-up cache is not made below 1,792 MiB. That figure is a cautious guess from the rehearsal's 1 GiB heap, and was not measured.
+
+## With the limits enforced, and a load
+
+A model followed the manual, having read nothing else. Five nodes and 64 shards ran on one four-core virtual machine. Each node, and the command, had a
+cgroup of one CPU and 512 MiB. The earlier release's Java client appended about 100 events of 2 KB a second throughout, and read each back by its token. One run:
+
+| Step | Took |
+|---|---|
+| A rolling upgrade from the last release; back; forward again | 27 s; 17 s; 21 s |
+| `cluster upgrade`, and a rotation of the authority | 17 s |
+| The earlier release, started after that | It refused, as the manual says |
+| A lost machine: `node remove`, `node add`, `shards rebalance` | 28 s |
+| A stolen key: `keys revoke`, `keys enrol` | 14 s |
+| A stolen authority, used to add an admin, a key and a node: `keys recover`; again with `--after` | 16 s; 50 s |
+| An import of 500 MB, and then an emptied disk | 14 s; healthy within 25 s |
+
+All 70,175 acknowledged events were there once, at their versions. No call failed or took over 2 s. Four cgroups reached their limit, with the page cache, and
+nothing was killed. The nodes' own peaks were 292 to 303 MiB. The thief's profiles were refused afterwards.
+
+| Found | Cost | Now |
+|---|---|---|
+| The last release's first command was still making its start-up cache after two minutes. | 3 min | Already mended; that release ran with `HAWSER_NO_CACHE`. |
+| The manual had no steps for going back. | A guess | It has. |
+| Both builds have one version, so `status` did not show who was upgraded. | | It names the nodes that know only a lower level. |
+| `keys recover` showed a monitor and a provisioner as "for all tenants", with no labels. | | It shows each credential's access and label. |
+| The steps to add a node left out its settings and the archive's credentials. | | They have both. |
