@@ -49,7 +49,8 @@ public final class HandOver {
     /** The next step of such a move is far off, and the next leader goes on with the copy from where it is. */
     private boolean waitsForACopy() {
         return Arrays.stream(replica.members().others).mapToObj(leader::progress)
-                .anyMatch(progress -> progress != null && progress.isLearner() && !progress.isNear());
+                .anyMatch(progress -> progress != null && progress.isLearner() && progress.matched() > 0
+                        && !progress.isNear());
     }
 
     /** With {@code insist}, the leader resigns even if what is in flight does not commit soon. */

@@ -16,7 +16,7 @@ final class CopyPace {
     /** Short beside the time for which a silent node is waited for before it is replaced. */
     private static final long REPLACEMENT_NANOS = 95 * SECOND_NANOS;
     /** A leader moves one shard at a time, and its learners' links cost something for as long as they last. */
-    private static final long MOVE_NANOS = 40 * SECOND_NANOS;
+    private static final long MOVE_NANOS = 20 * SECOND_NANOS;
     /** What the copies may take however little is left, so that a short one is not drawn out. */
     private static final double LEAST_SHARE = 0.025;
     /** A quarter of the room beyond this is used to end sooner. */
@@ -30,9 +30,11 @@ final class CopyPace {
         double share;
         double nanos;
         long filledAt;
+        long opensAt;
 
         Account(long now) {
             filledAt = now;
+            opensAt = now;
         }
     }
 
@@ -59,6 +61,10 @@ final class CopyPace {
     /** A leader that takes a copy over has only the time that is left of it. */
     void begin(Backlog backlog) {
         if (backlog.isLearner() && !deadlines.containsKey(backlog)) {
+            if (deadlines.isEmpty() && backlog.from() == 1) {
+                // A removal's elections, handshakes and configurations fill a small node for a second or two.
+                replacements.opensAt = loop.now() + loop.timeouts.request();
+            }
             long whole = backlog.urgency() == Urgency.MOVE ? MOVE_NANOS : REPLACEMENT_NANOS;
             deadlines.put(backlog, loop.now() + (long) (whole * (double) left(backlog) / backlog.last()));
         }
@@ -89,7 +95,7 @@ final class CopyPace {
         account.nanos = Math.min(account.nanos + (loop.now() - account.filledAt) * account.share,
                 SAVED_NANOS * account.share);
         account.filledAt = loop.now();
-        return account.nanos >= 0 || !holds(backlog, urgency);
+        return (account.nanos >= 0 && loop.now() - account.opensAt >= 0) || !holds(backlog, urgency);
     }
 
     /** For the part of a slice that gained on its shards. */

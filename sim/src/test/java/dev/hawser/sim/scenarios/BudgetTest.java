@@ -88,9 +88,9 @@ class BudgetTest {
         });
     }
 
-    /** A longer history needs more than the least share to end in 40 s. */
+    /** A longer history needs more than the least share to end in 20 s. */
     @ParameterizedTest
-    @CsvSource({"2, 0.02, 0.04, 20", "24, 0.04, 0.07, 42"})
+    @CsvSource({"2, 0.02, 0.04, 10", "12, 0.04, 0.07, 22"})
     void aSenderWithNoIdleTimeGivesAMoveWhatItNeedsToEndInGoodTime(int megabytes, double least, double most,
             int seconds) {
         play(megabytes << 20, (s, traffic) -> {
