@@ -95,7 +95,7 @@ public final class CatchUp {
             Comparator.comparing(Route::urgency).thenComparingInt(Route::node));
     private final IdentityHashMap<Backlog, Waiting> waiting = new IdentityHashMap<>();
     private final Convoys convoys = new Convoys();
-    /** Out of their lanes until the rest of their convoy has come nearer. */
+    /** Out of their lanes until the rest of their convoy has come nearer, or their turn has come. */
     private final List<Waiting> ahead = new ArrayList<>();
     private long queued;
 
@@ -138,7 +138,7 @@ public final class CatchUp {
     }
 
     public void eachSecond(double room) {
-        pace.eachSecond(room);
+        pace.eachSecond(room, convoys.all());
         List<Backlog> wanted = waiting.keySet().stream().filter(Backlog::isWanted).toList();
         reader.runs.eachSecond();
         releaseAhead(_ -> true);
@@ -218,7 +218,7 @@ public final class CatchUp {
         while (reads.size() < shards && !lane.queue.isEmpty()) {
             Waiting next = newest ? lane.queue.removeLast() : lane.queue.removeFirst();
             Backlog backlog = next.backlog;
-            if (convoys.isAhead(backlog)) {
+            if (isHeldBack(backlog)) {
                 ahead.add(next);
             } else if (backlog.isWanted()) {
                 reads.add(new Read(take(next), backlog.shard(), backlog.from(), backlog.last(), backlog.pastTerm(),
@@ -308,9 +308,13 @@ public final class CatchUp {
         releaseAhead(other -> other.shard() == backlog.shard());
     }
 
+    private boolean isHeldBack(Backlog backlog) {
+        return convoys.isAhead(backlog) || pace.waitsItsTurn(backlog);
+    }
+
     private void releaseAhead(Predicate<Backlog> affected) {
         ahead.removeIf(
-                each -> affected.test(each.backlog) && !convoys.isAhead(each.backlog) && each.lane.queue.add(each));
+                each -> affected.test(each.backlog) && !isHeldBack(each.backlog) && each.lane.queue.add(each));
     }
 
     private void end(Lane lane, int shard, int gainPercent) {

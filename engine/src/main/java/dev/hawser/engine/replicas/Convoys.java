@@ -29,6 +29,11 @@ final class Convoys {
                 (_, convoy) -> convoy.remove(backlog) && convoy.isEmpty() ? null : convoy);
     }
 
+    /** In no order. */
+    List<Backlog> all() {
+        return underWay.values().stream().flatMap(List::stream).filter(Backlog::isWanted).toList();
+    }
+
     /** Whether more than one member waits for the shard's entries. */
     boolean has(int shard) {
         return underWay.getOrDefault(shard, List.of()).size() > 1;

@@ -4,7 +4,10 @@ import dev.hawser.consensus.Backlog;
 import dev.hawser.engine.loop.Budget;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.protocol.Urgency;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * Holds a node's copies to learners below what its {@link Budget} would allow, while it is short of room. They then go
@@ -21,6 +24,8 @@ final class CopyPace {
     private static final double LEAST_SHARE = 0.025;
     /** A quarter of the room beyond this is used to end sooner. */
     private static final double KEPT_ROOM = 0.2;
+    /** With less, the least share may do no more than keep pace with all the shards that wait. */
+    private static final double SCANT_ROOM = 0.1;
     /** Longer than a turn of the loop, or time would be lost at each. */
     private static final long SAVED_NANOS = 100_000_000;
     /** For each core. Code that runs for the first time costs many slices, which is no reason to rest for long. */
@@ -42,6 +47,8 @@ final class CopyPace {
     private final IdentityHashMap<Backlog, Long> deadlines = new IdentityHashMap<>();
     private final Account replacements;
     private final Account moves;
+    /** The replacements that go first. It is empty while all go together. */
+    private List<Backlog> foremost = List.of();
     private double nanosPerEntry;
 
     CopyPace(Loop loop) {
@@ -74,12 +81,42 @@ final class CopyPace {
         return backlog.last() - backlog.from() + 1;
     }
 
-    /** @param room see {@link dev.hawser.engine.liveness.Condition#room} */
-    void eachSecond(double room) {
+    /**
+     * @param room see {@link dev.hawser.engine.liveness.Condition#room}
+     * @param waiting the backlogs that wait for a slice, or are being read
+     */
+    void eachSecond(double room, List<Backlog> waiting) {
         deadlines.keySet().removeIf(backlog -> !backlog.isWanted() || !backlog.isLearner() || left(backlog) == 0);
+        foremost = room < SCANT_ROOM ? foremostOf(waiting) : List.of();
         double least = loop.budget.cores() * Math.max(LEAST_SHARE, (room - KEPT_ROOM) / 4);
         replacements.share = Math.max(least, neededShare(replacements));
         moves.share = Math.max(least, neededShare(moves));
+    }
+
+    /**
+     * Only a finished copy lets a new member take load off this node, so the shortest goes first. The shortest for another
+     * node goes with it, so that no one receiver holds up the rest.
+     */
+    private List<Backlog> foremostOf(List<Backlog> waiting) {
+        List<Backlog> shortestFirst = waiting.stream().filter(this::isReplacement)
+                .sorted(Comparator.comparingLong(CopyPace::left).thenComparingInt(Backlog::shard)
+                        .thenComparingInt(Backlog::node))
+                .toList();
+        List<Backlog> chosen = new ArrayList<>();
+        for (Backlog backlog : shortestFirst) {
+            if (chosen.isEmpty() || (chosen.size() == 1 && chosen.getFirst().node() != backlog.node())) {
+                chosen.add(backlog);
+            }
+        }
+        return chosen;
+    }
+
+    private boolean isReplacement(Backlog backlog) {
+        return backlog.urgency() == Urgency.REDUNDANCY && holds(backlog, Urgency.REDUNDANCY);
+    }
+
+    boolean waitsItsTurn(Backlog backlog) {
+        return !foremost.isEmpty() && !foremost.contains(backlog) && backlog.isWanted() && isReplacement(backlog);
     }
 
     private double neededShare(Account account) {

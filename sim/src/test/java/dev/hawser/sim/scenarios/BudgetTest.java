@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.consensus.Replica;
 import dev.hawser.engine.loop.Counters;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.peer.message.Message;
@@ -13,6 +14,7 @@ import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -108,6 +110,43 @@ class BudgetTest {
             s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(1, 0.5, 0)));
             s.untilMoved(s.a, s.b, s.c, s.d, f);
         });
+    }
+
+    /** Only a finished copy lets a new member take load off the rest. */
+    @Test
+    void aSenderWithNoRoomFinishesReplacementsOneByOne() {
+        play(0, (s, traffic) -> {
+            Machine f = s.nodes.get(5);
+            Map<Integer, Long> ends = new TreeMap<>();
+            for (int shard = 0; shard < SHARDS; shard++) {
+                s.operator.move(shard, Stage.ids(s.a, s.b, s.c, s.d, s.e));
+            }
+            s.until("A leads every shard", () -> IntStream.range(0, SHARDS)
+                    .allMatch(shard -> replica(s.a, shard).map(Replica::takesProposals).orElse(false)));
+            s.nodes.forEach(machine -> machine.reportLoad(() -> new MachineLoad(CORES, 0, 0)));
+            s.run(60 * SECOND);
+            s.e.kill();
+            for (int shard = 0; shard < SHARDS; shard++) {
+                ends.put(shard, last(s.a, shard));
+                s.operator.move(shard, Stage.ids(s.a, s.b, s.c, s.d, f));
+            }
+            ends.values().removeIf(end -> end < 100);
+            s.until("F has one shard's history", () -> ends.keySet().stream()
+                    .anyMatch(shard -> last(f, shard) >= ends.get(shard)));
+            List<Long> copied = ends.keySet().stream().map(shard -> last(f, shard)).sorted().toList();
+            assertTrue(copied.get(copied.size() - 2) < copied.getLast() / 2, "F has " + copied + " of " + ends);
+            s.within(100 * SECOND, "F has all", () -> ends.keySet().stream()
+                    .allMatch(shard -> last(f, shard) >= ends.get(shard)));
+            s.e.start();
+        });
+    }
+
+    private static Optional<Replica> replica(Machine machine, int shard) {
+        return Optional.ofNullable(machine.boot().engine().replica(shard));
+    }
+
+    private static long last(Machine machine, int shard) {
+        return replica(machine, shard).map(replica -> replica.log().last().index()).orElse(0L);
     }
 
     @Test
