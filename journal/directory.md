@@ -57,8 +57,8 @@ request was refused, unknown or wrong. The stall and p99 targets were missed, an
 
 ## Still weak
 
-- The directory's log is never compacted. Replay grows with every order and finished move, and so does the list of
-  generations that proofs are checked against.
+- The directory's log is never compacted, though a node now starts from [a base](directory-base.md). The list of
+  generations that proofs are checked against grows with every move.
 - An order that was signed and never committed stays valid until its authority retires.
 - The check that a removal leaves a sure majority is made by the command, from the nodes' reports. The directory cannot
   know who is sure, so a node that fails between the check and the order is not caught.

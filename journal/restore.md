@@ -71,5 +71,6 @@ metadata service for the region, and its HTTP client takes a proxy from the envi
 
 Each run had 8 cores, and ended with a restore. With trimming, the scenario and seeds 6 and 8 passed (31 faults). Seed 7 broke no rule of safety,
 and stalled a shard for 43 s. A retry of a trimmed append needed a store that lied. The Java client took its `unavailable` for a shard with no
-leader, and held every other append of that shard behind it. The refusal now says that only the archive has failed. A test with a mock covers that, and
-torture has not run since.
+leader, and held every other append of that shard behind it. The refusal now says that only the archive has failed. A test with a mock covers that.
+
+With a slow and a full store added, the scenario passed twice, and so did seeds 7, 21, 31 and 32: 166 faults in all. The last two drew mostly on the store's faults and bad disks.

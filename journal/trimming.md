@@ -27,13 +27,17 @@ Bodies are not grouped by tenant: a volume is the runs that members copy. Erasur
 | A member was behind the trim, and a signer was removed. No certificate was in force, and no checkpoint could be made without that member. We had foreseen it, and wrongly thought it rare. | 3 seeds of 200 | The leader copies the entries out of the archive. |
 | A rebuild's first pass ignored a base that trimmed less than an earlier one's end. | `TrimTest` | It records the last base, whatever it did with it. |
 | After an outage that filled the disks, the backlog's certificates took the last room before anything was trimmed. | `TrimmingTest` | While a member's disk is full, each volume waits for the trim of the last, and trimming may use half of the `reserve` file. |
+| A read of a store that hung was never answered. | 1 seed | The loop gives a reader up after eight failure timeouts, but only while it is queued or inside a call, so a refused append cannot go on to commit. |
+| A leader that needed a member which was behind the trim stepped down just before its wait for a checkpoint ended, in every term. | 1 seed of 300 | It copies out of the archive at once. |
+| The simulated disk's free space overflowed when added to, so every node trimmed all it could, whatever its retention. | A new test | It reports 2^50 bytes. |
+| Two busy filter pages in one slot of the file on disk drove each other out. | `TrimmingTest` | Each page has four slots. |
 
 Five planted bugs, among them an early trim, are each caught by `sim/run --archive` within 11 seeds.
 
 ## Measurements
 
 Five nodes of 1 GiB, the load and a folder as the store all shared one virtual machine of 8 cores and one disk. Events were 2 KB, and `local-retention` 256 MiB.
-Nothing here was measured against S3, or on one-core nodes.
+[Later runs](an-hour-with-an-archive.md) used S3 and one-core nodes.
 
 | Run | Result |
 |---|---|
@@ -51,6 +55,7 @@ The store's files were probably in the operating system's cache for the reads.
 
 - The tail of latency is worse with an archive. All shards reach the retention's edge together, and so cut together; spreading them has not been tried.
 - A stream with a small share of its shard costs a request for each event. Only rewriting volumes by stream would mend that.
-- Filter pages are cached in memory alone, so random ids on long streams will wait for the store. That is not measured.
+- Random ids were measured only over minutes of history, whose filters fit in memory.
 - Tables stop at 128 million rows, so a busy shard gains one a week, and a random id probes each that its stream spans.
-- Peers do not serve heads, so a new replica waits out an outage. The directory is not trimmed, and no scrub samples the archive.
+- Peers do not serve heads, so a new replica waits out an outage.
+- The scrub and the look before a trim only sample. A lost volume is written again while a member has it; a lost table or base is not.

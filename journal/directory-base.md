@@ -1,0 +1,30 @@
+# The directory starts from a base
+
+**Problem.** Every start applied the directory's whole log, and checked each signature again: over a millisecond for each order since the founding.
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| What proves a base | It is in the bundle. The node made it, or a majority of the directory's members gave its digest to `node add`. | A certificate in the log | To a node that is short of its pin, retired keys can certify anything. The bundle is already what a node believes. The price: a new node takes the state on the word of that majority, and checks no old order's signature. |
+| When | At the same entries everywhere, 256 times in each doubling of the log | By time | Majorities must have the same bytes, and a base grows with the log. |
+| The older deltas | Fetched in the background, and kept | Trimmed, and relayed from the archive | `verify --data`, a peer that is far behind and a first `archive set` all need them from the genesis. This way no archive is needed. |
+
+We first used a base with any data folder. Reading the manual showed that a cluster whose folders were all put back from older copies would then start from a history
+that no member has. Now a folder must be empty, or go on from the base.
+
+## Measured
+
+Five nodes on 8 cores, with 4,096 shards, 40,000 tenants and 9,888 more that each had an order of their own, at `96d75ce9`. The base was 4.8 MiB.
+
+| Until the node is ready | From the base | From the genesis |
+|---|---|---|
+| A restart, three runs | 3.7 to 4.9 s | 13.7 to 17.0 s |
+| An emptied node, one run | 4.7 s | 19.9 s |
+
+## Left
+
+The directory's log is not trimmed. Every node keeps all its deltas, and reads them once in the background after each start. A new member of the directory copies its whole log.
+The heap still holds each entry's position and each order's outcome.
