@@ -74,3 +74,37 @@ system calls took a third of the socket threads' time, the engine's front door a
 parsing the body and encoding a page under 6% each. We removed two streams from the path and the page, and did not measure that alone.
 With 15 to 20 s of warm-up and the rest of the node cheaper, 26,000/s held the limit in one run of two; the machine waited
 48 s for its host in the first, and 127 s in the second.
+
+## Groups, imports and listings join the table
+
+`hawser bench features --millis 1000`, with three nodes, 4,096 shards and the caller on one VM of 8 AMD EPYC cores, whose memory was touched first. Large
+cases are 400 MB of 2 KB events. A first VM ran it once (`57025c62`), and was lost with its further runs. A second ran it three times (`25ccca6d`), and was about
+half as fast at everything, the command's start included. The builds were not compared on one machine. Cells are the first VM; then the range on the second.
+
+| | Java | HTTP | Command |
+|---|---|---|---|
+| Scan, MB/s | 892; 246-297 | 281; 96-108 | 355; 97-117 |
+| Stream feed | 888; 403-488 | 591; 194-253 | 244; 101-128 |
+| Tenant feed, on 64 shards | 865; 347-432 | 295; 123-130 | 197; 105-121 |
+| All-tenant feed | 626; 290-333 | 379; 161-185 | 242; 121-131 |
+| Following | 1,071; 555-581 | 443; 237-241 | 190; 101-116 |
+| Export | | | 236; 106-122 |
+| Group | 859; 414-554 | 292; 132-145 | 170; 88-113 |
+| All-tenant group | 634; 349-401 | 244; 119-126 | 173; 84-99 |
+| One type in 100, MB/s passed | 1,047; 525-762 | 1,198; 551-916 | 309; 138-172 |
+| Import to 1,000 streams, thousands a second | 241; 94-110 | 69; 33-35 | 114; 53-66 |
+| To one stream | 102; 41-50 | 73; 29-38 | 76; 27-36 |
+| To a stream each, on one shard | 120; 43-59 | 63; 26-34 | 72; 26-35 |
+| The same on 64 | 145; 61-76 | 69; 30-35 | 81; 36-42 |
+| List those 195,312 streams, on one shard, s | 0.3; 1.1-1.3 | 0.3; 1.0-1.3 | 0.8; 2.0-2.4 |
+| Join an all-tenant group, handle 10 events and leave, ms | 632; 590-946 | 419; 307-415 | 1,520; 2,093-2,615 |
+| Start at the end of 4,096 shards, ms | 34; 34-58 | 53; 61-83 | 422; 839-988 |
+| List a position that is far behind, ms | 2.6; 8-11 | 25; 43-54 | 440; 895-1,046 |
+| Create a tenant, ms | 3.1; 10-12 | 10; 29-31 | 343; 828-936 |
+| Freeze one, ms | 5.3; 17-22 | 9.1; 27-31 | 376; 798-1,011 |
+
+**The goals of 200 MB/s and 50,000 events a second are met on the first machine, bar four cells of the command, and mostly missed on the second.**
+The command's time goes to its start, its compilers and checking each event's JSON.
+
+We first took a tenant's feed over HTTP, at 85 to 160 MB/s, for the worst gap, and suspected the node's read-ahead. A Python caller then read the same
+data at 461 and 481. The benchmark keeps every page, and one of 2 MB is humongous to G1, so it now runs with larger regions.

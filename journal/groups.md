@@ -80,7 +80,18 @@ Two `read --group` processes, with an append every 10 ms or so, three runs each:
 | SIGKILL | 5.0-5.6 s | 17-36 |
 | SIGSTOP | 5.0-5.1 s | 23-25 |
 
-An idle group of two saved nothing in 15 s. A group over all tenants, on thousands of shards, has not been measured.
+An idle group of two saved nothing in 15 s.
+
+Two such processes on all of 4,096 shards, with 8,000 tenants and about 55 appends a second, on a slow VM of that size, three runs each:
+
+| | At first | With pauses that last from call to call, and looks at most four times in a patience |
+|---|---|---|
+| Idle: cores of the three nodes, which use 0.18 with no group | 1.6-2.0 | 0.5-0.8 |
+| Idle: cores of each worker | 0.20-0.27 | 0.11-0.14 |
+| An event's wait: median; longest | 0.03-0.04; 0.09-0.26 s | 0.03-0.04; 0.14-1.07 s |
+| The longest after SIGKILL | 5.5-6.0 s | 5.6-6.0 s |
+
+No event was missed, 9 to 21 were repeated, and the cursor had 27 KB. Each call had begun again at the shortest pause. The price of the change is the first event's wait after a quiet time.
 
 Five runs of `torture` with a group made 45 late saves, all refused, and skipped no event. Three passed: seeds 7301 and 7302,
 and `crashes` with 7305. Seed 7303 failed because the rig could not bind a new node's port, on a machine whose outgoing ports

@@ -9,6 +9,9 @@
 | `node drain` hung | The directory picks successors without knowing who is down, and that choice is part of the log's format. | The command places the shards first, in the same order, with the same code. | A new kind of order, which would need a level. |
 | `degraded` after an enrolment, or after add, drain and remove in a cluster of three | An alarm outlived its cause, and four members counted as better than three. | The link withdraws the alarm. The finding compares failures borne. | |
 
+The archive's procedures, and giving nodes more names, passed as written when they were first tested with a node down. In a cluster of mixed releases each new
+feature worked or named the upgrade, except that an earlier leader called a position's deletion a bad cursor. The client now says why.
+
 **In a small container.** One run, three nodes, each under a real quota of one CPU. The limit of 512 MiB was shown to the JVM and the launcher but not
 enforced, so peaks were read from `VmHWM`: 158 to 179 MiB. It rolled from the last release, back and forward again, raised the level, replaced a node and
 recovered from a theft with a node down. All 21 appends made along the way were read back. There was no other load.

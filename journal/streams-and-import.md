@@ -62,4 +62,17 @@ An import was killed twice, and a node was killed during its third run. All 1,00
 
 - Each name first cost a checked binary search. A cursor gained less than we guessed; we did not profile what is left, which includes a lookup of each stream's head.
 - A memtable first kept each row as an object, which lengthened the collector's pauses. They are now in one array.
-- A JSON parser for each line is 60% of what the importer allocates, and removals from the client's table of calls were 15% of its CPU. Neither is mended.
+- A JSON parser for each line is 60% of what the importer allocates, and removals from the client's table of calls were 15% of its CPU. The second is not mended, and the first is now spread over cores.
+
+## Parsing once, and over HTTP
+
+A profile of 300,000 events of 2 KB put 5.9 s of a run of 8.2 on the main thread. It parsed each event twice: with its line, and again in the client.
+Now other cores parse the lines, in batches, and the client does not check them again. A run of that file then took 5.1 s, on another cluster of the same VM.
+[The table of features](features.md#groups-imports-and-listings-join-the-table) has each shape. One stream is still bound by a commit for each megabyte.
+
+| Over HTTP | |
+|---|---|
+| Stream a body of any length | Not built. A connection holds one whole body, which its memory, deadlines and refusals all rest on, and a proxy buffers it anyway. |
+| **A body of up to 2 MiB, through the same `Importer`** | Chosen. `split` makes the parts. One caller's parts do not overlap, so it is the slowest of the three ways. |
+
+The key is checked before any line is, since one body can make thousands of appends.
