@@ -58,6 +58,19 @@ The first column is our estimate from each step's bare cost. The second is profi
 No step is over a third. A shard's entries lie apart in the shared log, so a sender makes about one read of the disk for each. Getting under 20 needs both
 that gone, by storing old history by shard, and the last row. At this price 500 MB/s would take all eight cores.
 
+### A second design for the reads
+
+Later, on another machine, the sender's reading was 56% of its profile, and handing reads to the kernel 25%. So a throwaway build fetched one run of each of a lane's shards in one request, merging their neighbouring records.
+**It gained nothing**, and was not kept. It also had one read under way for each sender, not four.
+
+| 300,000 entries | Sender + receiver, µs | MB/s | Empty node: µs; MB/s |
+|---|---|---|---|
+| `d36837db` | 20 + 17; 18 + 14 | 204; 200 | 52; 174 |
+| Shards read together | 18 + 16; 18 + 13 | 200; 202 | 47; 170 |
+
+There `openssl` hashes 1.2 GB/s and encrypts 3.0, so SHA-256 and both ends of TLS need 3 µs for an entry. The one disk, which all five nodes share, reads or writes 0.9 to 1.2 GB/s. A copy reads about three times what it
+sends and writes it once, which by calculation allows about 250 MB/s. We did not confirm that as the limit. The receiver's profile was a fifth compiler, a quarter parsing and hashing, and 7% the seal and the tenant's check.
+
 ## On one-core boxes
 
 On 60 boxes a removal's four senders spent 35 to 58 ms for each MB, and read seven times what they sent. **We guessed that small reads were dear, and planned one

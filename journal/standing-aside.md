@@ -93,3 +93,5 @@ tenants' first writes, with the JVMs' start. Both builds copy in bulk, and diffe
 
 The rest of the gap is probably in the elections, where the empty or old member stands first for two shards in five, and the next waits a
 failure timeout. That was not traced. It does not depend on the log's length: the scripts pass with no entry reaching those members at all.
+
+Run again at `25ccca6d`, first writes came after 4.3 s with good disks and 7.3 s with the bad ones at 0.9 GB, and after 6.5 and 7.6 s at 2.5 GB.
