@@ -128,7 +128,7 @@ final class ElectionTimer {
         if (!waiting) {
             holdUntil(host.now() + rank() * stagger());
         }
-        if (host.now() - standAt >= 0 && host.elections().mayStand(rank() == 0)) {
+        if (host.now() - standAt >= 0 && host.elections().mayStand(replica.shard, rank() == 0)) {
             stand();
         }
         return failures < MAX_BACKOFF_STEPS;

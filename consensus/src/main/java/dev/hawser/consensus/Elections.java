@@ -22,7 +22,7 @@ public interface Elections {
     int rank(Replica replica, int except);
 
     /** Takes a place among the elections that this node runs at once, if one is free. */
-    boolean mayStand(boolean preferred);
+    boolean mayStand(int shard, boolean preferred);
 
     /** This node has won its pre-votes, and so has begun a term. */
     void began(int shard, Cause cause, int formerLeader);

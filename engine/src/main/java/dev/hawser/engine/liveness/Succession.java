@@ -30,7 +30,7 @@ public final class Succession implements Elections {
         this.loop = loop;
         this.view = view;
         order = new LeaderOrder(view);
-        campaigns = new CampaignWindow(new Timing(loop.timeouts.failure()).patience() / 2);
+        campaigns = new CampaignWindow(loop.settings.cores(), new Timing(loop.timeouts.failure()).patience() / 2);
     }
 
     @Override
@@ -40,8 +40,13 @@ public final class Succession implements Elections {
     }
 
     @Override
-    public boolean mayStand(boolean preferred) {
-        return campaigns.take(preferred, loop.now());
+    public boolean mayStand(int shard, boolean preferred) {
+        return campaigns.take(shard, preferred, loop.now());
+    }
+
+    /** The shard has a leader, so any election that this node ran for it is over. */
+    public void led(int shard) {
+        campaigns.ended(shard);
     }
 
     @Override
@@ -62,7 +67,6 @@ public final class Succession implements Elections {
 
     @Override
     public void won(Cause cause) {
-        campaigns.won();
         if (cause != Cause.HAND_OVER) {
             // Appends have queued during the election, and a removal's copies begin at that very moment.
             loop.budget.yieldUntil(loop.now() + loop.timeouts.stragglers());

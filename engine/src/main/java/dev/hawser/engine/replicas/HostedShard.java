@@ -168,6 +168,9 @@ public final class HostedShard implements Observer {
                 leading = !leading;
                 set.leadershipChanged(id, leading);
             }
+            if (replica.isLed()) {
+                set.host.succession.led(id);
+            }
             if (answering) {
                 set.becameRecovered();
             }
